@@ -13,6 +13,7 @@
 //! | `fetching` | what is owed minus what is held |
 //! | `downtime` | the blocks that a restarted node has never confirmed |
 //! | `lists` | answering and reading lists |
+//! | `judging` | which listed blocks are kept |
 //! | `supplies` | pins and their records |
 //! | `handover` | both sides of a drain |
 //! | `queries` | what others may ask |
@@ -23,6 +24,7 @@ mod expiry;
 mod fetching;
 mod handover;
 mod headers;
+mod judging;
 mod lists;
 mod queries;
 mod repairing;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rand::seq::{IndexedRandom, IteratorRandom};
 use swell_codec::Root;
-use swell_types::quorum;
+use swell_types::quorum::{self, Weight};
 use swell_types::seam::Command;
 
 use swell_types::{BlockId, Config, Epoch, FollowerId, Membership, PeerId, Slot, Time};
@@ -20,7 +20,7 @@ use super::expiry::is_slot_guessed;
 use crate::cx::{Cx, Env, LINGER};
 use crate::ledger::Digests;
 use crate::pins;
-use crate::repair::Passes;
+use crate::repair::{Candidate, Fate, Passes};
 
 /// The pause between routine comparisons.
 const COMPARE_EVERY: Duration = Duration::from_millis(1500);
@@ -358,7 +358,25 @@ impl Keeper {
         }
         self.compare_if_stale(cx);
         self.run_jobs(cx, elapsed.min(PAUSE));
+        self.name_untaken(cx);
         self.end_round(cx);
+    }
+
+    /// Has the status name the listed blocks that the ledger has no room for. It also names those that too little stake
+    /// lists, if over a third of the peers that this node has read do so: it may be unable to hear any more.
+    fn name_untaken(&mut self, cx: &Cx) {
+        let is_lacking = |it: &&Candidate| {
+            !it.listers.is_empty()
+                && self.ledger.retention.is_owed(cx.now, Some(it.header.slot), it.owed_until)
+                && self.ledger.get(it.header.id().root).is_none()
+        };
+        let lacking = |fate| self.candidates.with(fate).filter(is_lacking);
+        let read = self.repairing.blocks.completed().len().max(FEW_PEERS);
+        let is_credible =
+            |it: &&Candidate| Weight::by_count(it.listers.len() as usize, read).includes_honest();
+        let untaken = lacking(Fate::InDoubt).filter(is_credible).chain(lacking(Fate::NoRoom));
+        self.jobs.untaken = untaken.map(|it| it.header.id().root).collect();
+        self.repairing.is_in_doubt = lacking(Fate::InDoubt).next().is_some();
     }
 
     /// Reads the lists that this round lacks, and dials the peers that have no link.
@@ -435,6 +453,7 @@ impl Keeper {
             return;
         }
         self.judge_candidates(cx);
+        self.name_untaken(cx);
         let state = &mut self.repairing;
         if cx.is_follower() {
             if state.has_read_upstreams(cx) {
@@ -443,11 +462,6 @@ impl Keeper {
             return;
         }
         let has_quorum = state.has_quorum(cx);
-        state.is_in_doubt = self.candidates.iter().any(|it| {
-            let is_owed =
-                self.ledger.retention.is_owed(cx.now, Some(it.header.slot), it.owed_until);
-            is_owed && !it.listers.is_empty() && self.ledger.get(it.header.id().root).is_none()
-        });
         // Half of the keepers include one that has each recorded pin.
         let (read, mut unread): (Vec<_>, Vec<_>) =
             self.outbox.current_keepers().partition(|it| state.pins.completed().contains_key(it));

@@ -1,9 +1,9 @@
 //! Signed headers that this node has not accepted, with the peers that list them.
 //!
 //! Such a header is early, expired, too large, or out of turn as far as this node knows. It is taken when
-//! the chain names its proposer, or when enough peers list it.
+//! the chain names its proposer, or when enough peers list it. A full table forgets only the candidates that are settled.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use swell_codec::Root;
@@ -11,10 +11,21 @@ use swell_types::{Checked, Header, IndexSet, PeerId, PublicKey, Slot, Time};
 
 /// Each source may always have so many candidates.
 const OWN_SHARE: usize = 64;
-/// Peers' lists may add more while there are fewer than this in all.
+/// Peers' lists share this room. Each may add to it while it has fewer than are free, so that no liar can fill it.
 const COMMON_ROOM: usize = 65_536;
 /// A candidate that nobody mentions for this long is forgotten.
 const LIFETIME: Duration = Duration::from_secs(120);
+
+/// What has become of a candidate when it was last judged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fate {
+    /// Too few peers list it.
+    InDoubt,
+    /// Its block should be kept, but the ledger has no room.
+    NoRoom,
+    /// Its block is kept already, or is not wanted.
+    Settled,
+}
 
 #[derive(Clone, Debug)]
 pub struct Candidate {
@@ -27,6 +38,7 @@ pub struct Candidate {
     pub set_from: Slot,
     mentioned_at: Time,
     source: Source,
+    fate: Fate,
 }
 
 /// A peer that lists a header.
@@ -54,11 +66,15 @@ impl Candidate {
 
 #[derive(Clone, Debug, Default)]
 pub struct Candidates {
-    all: BTreeMap<(Root, Slot, PublicKey), Candidate>,
+    all: BTreeMap<Key, Candidate>,
+    by_fate: [BTreeSet<Key>; 3],
     counts: BTreeMap<Source, usize>,
+    held_at: Time,
 }
 
-fn key(header: &Header) -> (Root, Slot, PublicKey) {
+type Key = (Root, Slot, PublicKey);
+
+fn key(header: &Header) -> Key {
     (header.commitment.root(), header.slot, header.proposer)
 }
 
@@ -78,16 +94,52 @@ impl Candidates {
         Some(*last.header).filter(|header| header.commitment.root() == root)
     }
 
-    /// Notes a header, and the peer that lists it. Does nothing if there is no room.
+    pub fn with(&self, fate: Fate) -> impl Iterator<Item = &Candidate> {
+        self.by_fate[fate as usize].iter().map(|key| &self.all[key])
+    }
+
+    pub fn set_fate(&mut self, header: &Header, fate: Fate) {
+        if let Some(candidate) = self.all.get_mut(&key(header)) {
+            self.by_fate[std::mem::replace(&mut candidate.fate, fate) as usize]
+                .remove(&key(header));
+            self.by_fate[fate as usize].insert(key(header));
+        }
+    }
+
+    fn has_room(&self, source: Source) -> bool {
+        let free = COMMON_ROOM.saturating_sub(self.all.len());
+        let room =
+            if matches!(source, Source::Lister(_)) { free.max(OWN_SHARE) } else { OWN_SHARE };
+        self.counts.get(&source).is_none_or(|&count| count < room)
+    }
+
+    /// Makes room for a header that a peer lists. Returns false if too few candidates are settled for that.
+    pub fn make_room(&mut self, header: &Header, peer: PeerId) -> bool {
+        while self.get(header).is_none() && !self.has_room(Source::Lister(peer)) {
+            let Some(settled) = self.with(Fate::Settled).next().map(|it| it.header) else {
+                return false;
+            };
+            self.remove(&settled);
+        }
+        true
+    }
+
+    /// Renews every candidate, since a slower peer's list may yet come to it.
+    pub fn hold(&mut self, now: Time) {
+        self.held_at = now;
+    }
+
+    /// Notes a header, and the peer that lists it, for which the caller has [made room](Self::make_room).
+    /// A header that nobody lists is dropped once its signer's share is full.
     pub fn add(&mut self, now: Time, header: Checked<Header>, lister: Option<Lister>) {
         if self.get(&header).is_none() {
             let source =
                 lister.map_or(Source::Signer(header.proposer), |it| Source::Lister(it.peer));
-            let count = self.counts.entry(source).or_default();
-            if *count >= OWN_SHARE && (lister.is_none() || self.all.len() >= COMMON_ROOM) {
+            if !self.has_room(source) {
                 return;
             }
-            *count += 1;
+            *self.counts.entry(source).or_default() += 1;
+            self.by_fate[Fate::InDoubt as usize].insert(key(&header));
             let listers = IndexSet::EMPTY;
             let new = Candidate {
                 header,
@@ -96,6 +148,7 @@ impl Candidates {
                 set_from: 0,
                 mentioned_at: now,
                 source,
+                fate: Fate::InDoubt,
             };
             self.all.insert(key(&header), new);
         }
@@ -110,11 +163,12 @@ impl Candidates {
     pub fn remove(&mut self, header: &Header) -> Option<Candidate> {
         let candidate = self.all.remove(&key(header))?;
         self.counts.entry(candidate.source).and_modify(|count| *count -= 1);
+        self.by_fate[candidate.fate as usize].remove(&key(header));
         Some(candidate)
     }
 
     pub fn forget_old(&mut self, now: Time) {
-        let old = self.iter().filter(|candidate| now - candidate.mentioned_at >= LIFETIME);
+        let old = self.iter().filter(|it| now - it.mentioned_at.max(self.held_at) >= LIFETIME);
         for header in Vec::from_iter(old.map(|candidate| candidate.header)) {
             self.remove(&header);
         }

@@ -57,6 +57,8 @@ pub struct Jobs {
     failed_offers: BTreeMap<PeerId, u32>,
     /// True if a round was reading lists at the last [`want_listers`](Self::want_listers).
     was_listing: bool,
+    /// The roots that peers owe, and that have no job since the ledger has not taken them.
+    pub untaken: BTreeSet<Root>,
 }
 
 impl Jobs {
@@ -410,7 +412,7 @@ impl Jobs {
     }
 
     pub fn unobtainable(&self) -> impl Iterator<Item = Root> {
-        self.all.with(Wait::Unobtainable)
+        self.all.with(Wait::Unobtainable).chain(self.untaken.iter().copied())
     }
 
     /// The number of roots that are to be fetched. It leaves out live blocks that are still arriving.

@@ -11,7 +11,7 @@ mod locator;
 mod passes;
 mod table;
 
-pub use candidates::{Candidate, Candidates, Lister};
+pub use candidates::{Candidate, Candidates, Fate, Lister};
 pub use jobs::Jobs;
 pub use locator::Locator;
 pub use passes::Passes;

@@ -141,6 +141,14 @@ impl Passes {
         })
     }
 
+    /// Takes only these first items of a page. The rest is asked for again later.
+    pub fn pause(&mut self, now: Time, peer: PeerId, items: &[BlockId]) {
+        if let Some(pass) = self.running.get_mut(&peer) {
+            (pass.after, pass.step) =
+                (items.last().copied().or(pass.after), Step::Due(now + PROMPT));
+        }
+    }
+
     /// Takes a page that is [expected](Self::expects).
     pub fn on_page(&mut self, now: Time, peer: PeerId, items: &[BlockId], sequel: Sequel) {
         let Some(pass) = self.running.get_mut(&peer) else { return };
