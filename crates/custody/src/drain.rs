@@ -1,33 +1,63 @@
-//! The progress of a drain: which roots this node must hand over, and who has confirmed each.
+//! The debts of a drain: which roots this node must hand over, for what terms, and who has confirmed each.
 //!
-//! A confirmation counts only if it signs this drain's nonce. An earlier receipt would not do, since its
-//! signer may have been wiped since.
+//! A debt keeps the term that its root had when it was added, so later claims neither hide nor prolong it. It is
+//! *open* while too few of its confirmers count. A confirmation counts only if it signs this drain's nonce, and
+//! only while its signer stays linked, since a peer that has gone may have lost its disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use swell_codec::Root;
-use swell_types::{IndexSet, PeerId, Term, Time};
+use swell_types::{IndexSet, PeerId, Slot, Term, Time};
 
 use crate::ledger::{Lease, Ledger, in_turn};
 
 /// After a pass through the open roots, a peer gets the next offer this much later.
 const OFFER_AGAIN: Duration = Duration::from_millis(500);
-/// So many roots are checked in each tick, in turn, for whether they are still owed.
+/// That pause, for a peer that has confirmed too short a term. Each offer costs it a read.
+const OFFER_AFTER_SHORTFALL: Duration = Duration::from_secs(5);
+/// So many debts are checked in each tick, in turn, for whether they have ended.
 const CHECKS_PER_TICK: usize = 2048;
 
 pub type Nonce = [u8; 16];
+
+#[derive(Clone, Debug, Default)]
+pub struct Debt {
+    /// The debt lasts while this slot is retained, and until this running time. Neither ever falls.
+    pub slot: Slot,
+    pub until: Time,
+    /// True while a pin of the root waits for its slot. The debt can then be neither offered nor ended.
+    pub is_undated: bool,
+    /// True if the node has only a part of the block, and nobody can rebuild it.
+    is_waived: bool,
+    confirmers: IndexSet,
+}
+
+impl Debt {
+    /// Lengthens the debt to cover a claim. Confirmations of a shorter term no longer count.
+    fn cover(&mut self, now: Time, lease: &Lease) {
+        let slot = lease.claim.slot();
+        if slot.is_none_or(|slot| slot > self.slot) || lease.owed_until > self.until.max(now) {
+            self.confirmers = IndexSet::EMPTY;
+        }
+        self.slot = self.slot.max(slot.unwrap_or(0));
+        self.until = self.until.max(lease.owed_until);
+        self.is_undated |= slot.is_none();
+    }
+}
 
 #[derive(Clone, Debug, Default)]
 pub struct Drain {
     /// Absent unless the node is draining.
     pub nonce: Option<Nonce>,
     pub began_at: Time,
-    /// With each root, the time up to which its claims count. The node confirms no later one.
-    roots: BTreeMap<Root, Time>,
-    /// The roots that too few peers have confirmed, with those peers.
-    open: BTreeMap<Root, IndexSet>,
+    debts: BTreeMap<Root, Debt>,
+    open: BTreeSet<Root>,
+    /// The roots that have been added since the last [`review`](Self::review).
+    added: BTreeSet<Root>,
     last_checked: Option<Root>,
+    /// The peers that have confirmed anything on their present links.
+    confirmers: IndexSet,
     /// The last root that was offered to each peer, and when the next offer is due.
     offered: BTreeMap<PeerId, (Option<Root>, Time)>,
 }
@@ -41,39 +71,74 @@ impl Drain {
         self.nonce.is_some()
     }
 
-    /// Adds a root with all the claims that it has now, if a drain is on. Its earlier confirmations no longer count.
+    /// Makes a debt of a root, if a drain is on. The next [`review`](Self::review) gives it its term.
     pub fn add(&mut self, now: Time, root: Root) {
         if self.is_on() {
-            self.roots.insert(root, now);
-            self.open.insert(root, IndexSet::EMPTY);
+            self.debts.entry(root).or_insert_with(|| Debt { until: now, ..Debt::default() });
+            self.added.insert(root);
+            self.open.insert(root);
         }
     }
 
     /// True if the node has had this root only since its drain began, and so has not confirmed it.
     pub fn is_unconfirmed(&self, root: Root) -> bool {
-        self.is_on() && !self.roots.contains_key(&root)
+        self.is_on() && !self.debts.contains_key(&root)
     }
 
-    /// What is left of the promises that were made for a root before it was added.
-    pub fn promised(&self, now: Time, ledger: &Ledger, root: Root) -> Option<Term> {
-        let &added_at = self.roots.get(&root)?;
-        let counts = |lease: &Lease| lease.since <= added_at || lease.claim.signed().is_none();
-        ledger.get(root)?.term(now, &ledger.retention, counts)
+    /// What is left of a debt, once that is known.
+    pub fn term(&self, now: Time, root: Root) -> Option<Term> {
+        let debt =
+            self.debts.get(&root).filter(|it| !it.is_undated && !self.added.contains(&root))?;
+        Some(Term { slot: Some(debt.slot), left_ms: (debt.until - now).as_millis() as u64 })
     }
 
-    /// Forgets the roots whose promises are over, and those that fail a test.
-    pub fn retain(&mut self, now: Time, ledger: &Ledger, is_owed: impl Fn(Root) -> bool) {
-        for root in Vec::from_iter(in_turn(&self.roots, self.last_checked).take(CHECKS_PER_TICK)) {
-            self.last_checked = Some(root);
-            if !is_owed(root) || self.promised(now, ledger, root).is_none() {
-                self.roots.remove(&root);
+    /// Gives new debts their terms. Of the others, it lets some follow their pins, which get their slots late, and
+    /// forgets those that `have_ended`. `suffice` says whether some confirmers are enough.
+    pub fn review(
+        &mut self,
+        now: Time,
+        ledger: &Ledger,
+        have_ended: impl Fn(Root, &Debt) -> bool,
+        suffice: impl Fn(&IndexSet) -> bool,
+    ) {
+        let added = std::mem::take(&mut self.added);
+        let due = Vec::from_iter(in_turn(&self.debts, self.last_checked).take(CHECKS_PER_TICK));
+        self.last_checked = due.last().copied();
+        for &root in added.iter().chain(due.iter().filter(|root| !added.contains(root))) {
+            let Some(debt) = self.debts.get_mut(&root) else { continue };
+            let (entry, is_added) = (ledger.get(root), added.contains(&root));
+            debt.is_undated = false;
+            debt.is_waived &= entry.is_some_and(|entry| !entry.may_be_whole());
+            for lease in entry.iter().flat_map(|entry| entry.latest()) {
+                if is_added || lease.claim.signed().is_none() {
+                    debt.cover(now, lease);
+                }
+            }
+            if entry.is_none() || have_ended(root, debt) {
+                self.debts.remove(&root);
                 self.open.remove(&root);
+            } else if debt.is_waived || (is_added && suffice(&debt.confirmers)) {
+                self.open.remove(&root);
+            } else if debt.confirmers.is_empty() {
+                self.open.insert(root);
             }
         }
     }
 
+    /// Stops waiting for a root, for as long as the node has only a part of it.
+    pub fn waive(&mut self, root: Root) {
+        if let Some(debt) = self.debts.get_mut(&root) {
+            (debt.is_waived, debt.confirmers) = (true, IndexSet::EMPTY);
+            self.open.remove(&root);
+        }
+    }
+
     pub fn open(&self) -> impl ExactSizeIterator<Item = Root> {
-        self.open.keys().copied()
+        self.open.iter().copied()
+    }
+
+    pub fn confirmers(&self) -> impl Iterator<Item = PeerId> {
+        self.confirmers.iter().map(PeerId)
     }
 
     /// The next roots to offer to a peer, `most` at most.
@@ -82,10 +147,9 @@ impl Drain {
         if now < *due_at {
             return Vec::new();
         }
-        let later = self.open.range(after.unwrap_or(Root::from_bytes([0; 32]))..);
-        let lacking = later.filter_map(|(&root, peers)| {
-            (!peers.contains(peer.0) && Some(root) != *after).then_some(root)
-        });
+        let later = self.open.range(after.unwrap_or(Root::from_bytes([0; 32]))..).copied();
+        let lacking = later
+            .filter(|root| !self.debts[root].confirmers.contains(peer.0) && Some(*root) != *after);
         let roots = Vec::from_iter(lacking.take(most));
         match roots.get(most - 1) {
             Some(&last) => *after = Some(last),
@@ -94,21 +158,40 @@ impl Drain {
         roots
     }
 
-    /// Counts a peer's checked confirmation of a root.
+    /// Counts a peer's checked confirmation of a debt's whole term.
     pub fn on_confirmed(&mut self, root: Root, peer: PeerId, suffice: impl Fn(&IndexSet) -> bool) {
-        if self.open.get_mut(&root).is_some_and(|peers| peers.insert(peer.0) && suffice(peers)) {
-            self.close(root);
+        let Some(debt) = self.debts.get_mut(&root) else { return };
+        self.confirmers.insert(peer.0);
+        if debt.confirmers.insert(peer.0) && suffice(&debt.confirmers) {
+            self.open.remove(&root);
         }
     }
 
-    /// Stops waiting for a root.
-    pub fn close(&mut self, root: Root) {
-        self.open.remove(&root);
+    /// A peer has confirmed less than is owed.
+    pub fn on_shortfall(&mut self, now: Time, peer: PeerId) {
+        self.offered.entry(peer).or_default().1 = now + OFFER_AFTER_SHORTFALL;
     }
 
-    /// A peer may come back with an empty disk, so it must confirm the open roots again.
-    pub fn on_link_down(&mut self, peer: PeerId) {
+    /// Works out afresh which debts are open, since the rule for which confirmers `suffice` has changed.
+    pub fn recount(&mut self, suffice: impl Fn(&IndexSet) -> bool) {
+        // Most debts have the same confirmers.
+        let nobody = IndexSet::EMPTY;
+        let mut last = (&nobody, false);
+        self.open.clone_from(&self.added);
+        for (&root, debt) in &self.debts {
+            if *last.0 != debt.confirmers {
+                last = (&debt.confirmers, suffice(&debt.confirmers));
+            }
+            self.open.extend((!last.1 && !debt.is_waived).then_some(root));
+        }
+    }
+
+    /// A peer may come back with an empty disk, so it must confirm everything again.
+    pub fn on_link_down(&mut self, peer: PeerId, suffice: impl Fn(&IndexSet) -> bool) {
         self.offered.remove(&peer);
-        self.open.values_mut().for_each(|peers| _ = peers.remove(peer.0));
+        if self.confirmers.remove(peer.0) {
+            self.debts.values_mut().for_each(|debt| _ = debt.confirmers.remove(peer.0));
+            self.recount(suffice);
+        }
     }
 }

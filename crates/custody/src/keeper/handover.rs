@@ -1,36 +1,85 @@
-//! Both sides of a drain: offering what this node has confirmed, and taking over what a peer offers.
+//! Drains this node: offers its debts to peers, and says when its disk may be wiped.
+//!
+//! A debt ends when it has expired by the peers' slots, or when this disk has nothing of its block. Until then it
+//! needs the confirmations of linked peers with over a third of the stake, in a set of which this node is sure.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
-use swell_codec::{Commitment, Root};
+use swell_codec::Root;
 use swell_types::quorum;
 use swell_types::seam::Command;
 use swell_types::wire::List;
 use swell_types::wire::repair::{ROOTS_PER_MESSAGE, Repair, confirmation};
-use swell_types::{
-    Claim, ClaimKey, DiskError, IndexSet, Offence, PeerId, PublicKey, Signature, Term, Time,
-};
+use swell_types::{ClaimKey, DiskError, IndexSet, Offence, PeerId, Signature, Slot, Term, Time};
 
-use super::saving::AfterLook;
-use super::supplies::weight;
+use super::repairing::Round;
 use super::{Keeper, validator_key};
 use crate::DiskJob;
 use crate::cx::{Cx, LINGER, PRICE_PER_TICK};
-use crate::drain::{Drain, Nonce};
-use crate::ledger::{Entry, Lease};
+use crate::drain::{Debt, Drain, Nonce};
+use crate::ledger::Entry;
 
-/// Blocks are first offered to just enough peers. One more is asked each time this has passed.
+/// Blocks are first offered to just enough peers. More are asked each time this has passed: one, and one more for
+/// each so many that it takes to be enough.
 const WIDEN_EVERY: Duration = Duration::from_secs(1);
+const PEERS_PER_SPARE: usize = 32;
+/// Another peer is asked in place of one that has not linked this long after its first dial.
+const DIAL_PATIENCE: Duration = Duration::from_secs(1);
 const OFFERS_PER_TICK: usize = 4;
 
 /// What the disk has of this node's wish to drain or not.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Flag {
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Flag {
+    #[default]
     Synced,
     /// So many writes are under way.
     Writing(u32),
     Failed,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Handover {
+    flag: Flag,
+    /// The last tick at which no debt was open.
+    settled_at: Time,
+    /// When each peer that has no link was first dialled, and when last.
+    dialled: BTreeMap<PeerId, (Time, Time)>,
+    /// The fingerprint of the sure set, and the silent confirmers, by which the debts were last counted.
+    counted_by: (Option<u64>, IndexSet),
+    /// True if the round of lists cannot end, and the drain has nothing more to learn from it.
+    skips_round: bool,
+}
+
+/// True if the set in force may be one that this node was not given.
+pub(super) fn may_lack_set(cx: &Cx) -> bool {
+    cx.view.rosters.outvoted
+        || !cx.members.has_set(cx.frontier())
+        || cx.view.unknown_set_from.is_some_and(|first| first <= cx.frontier())
+}
+
+/// The fingerprint of the set in force, if this node is sure of it. The chain of a node that drains may have
+/// stopped, and its settings may be the next to change, so it need not have caught up.
+fn sure_set(cx: &Cx) -> Option<u64> {
+    let view = &cx.view;
+    let is_excused = view.is_behind(cx.members) || view.rosters.outvoted_on_settings;
+    (!may_lack_set(cx) && (view.is_sure_of_set(cx.members) || (is_excused && !view.is_partitioned)))
+        .then(|| cx.quorum.epoch().fingerprint())
+}
+
+/// The last slot in which this node's retention promises a block of `slot`.
+pub(super) fn last_slot_kept(cx: &Cx, slot: Slot) -> Slot {
+    let calendar = cx.members.calendar();
+    *calendar.until(slot, calendar.retained()).end()
+}
+
+/// This node's own slot may be false, or may stand still, so only its peers' slots end a debt.
+fn has_expired(cx: &Cx, debt: &Debt) -> bool {
+    let is_set_known_to_peers = cx.view.unknown_set_from.is_some();
+    let proven = cx.view.proven;
+    let slot = if is_set_known_to_peers { proven } else { cx.members.expiry_slot(proven) };
+    !debt.is_undated && cx.now >= debt.until && debt.slot < cx.members.calendar().oldest(slot)
 }
 
 /// True if these peers cannot all be liars. A node with two thirds of the stake needs most of the rest.
@@ -39,93 +88,159 @@ fn are_enough(cx: &Cx, peers: &IndexSet) -> bool {
     cx.quorum.includes_honest(peers) || (quorum::is_own(cx.members) && of_rest().is_supermajority())
 }
 
+impl Handover {
+    fn suffice(&self, cx: &Cx, confirmers: &IndexSet) -> bool {
+        let (set, silent) = &self.counted_by;
+        *set == Some(cx.quorum.epoch().fingerprint())
+            && are_enough(cx, &confirmers.difference(silent))
+    }
+}
+
 impl Keeper {
     pub(crate) fn set_draining(&mut self, cx: &mut Cx, is_draining: bool) {
         if is_draining != self.drain.is_on() {
             self.switch_drain(cx, is_draining);
             self.write_flag(cx);
         }
+        self.review_debts(cx);
     }
 
     fn switch_drain(&mut self, cx: &mut Cx, is_draining: bool) {
         self.drain = Drain::new(cx.now, is_draining.then(|| cx.rng.random()));
+        let flag = self.handover.flag;
+        self.handover = Handover { flag, settled_at: cx.now, ..Handover::default() };
         let confirmed = self.ledger.entries().filter(|entry| !entry.is_bare());
-        for root in confirmed.map(|entry| entry.commitment.root()).chain(self.jobs.awaited()) {
-            self.drain.add(cx.now, root);
-        }
+        confirmed.for_each(|entry| self.drain.add(cx.now, entry.commitment.root()));
     }
 
     fn write_flag(&mut self, cx: &mut Cx) {
-        let earlier = if let Flag::Writing(writes) = self.drain_flag { writes } else { 0 };
-        self.drain_flag = Flag::Writing(earlier + 1);
+        let earlier = if let Flag::Writing(writes) = self.handover.flag { writes } else { 0 };
+        self.handover.flag = Flag::Writing(earlier + 1);
         cx.disk(DiskJob::Draining(self.drain.is_on()));
     }
 
     pub(super) fn on_draining_synced(&mut self, cx: &mut Cx, state: Result<bool, DiskError>) {
-        match (self.drain_flag, state) {
-            (Flag::Writing(writes @ 2..), _) => self.drain_flag = Flag::Writing(writes - 1),
-            (Flag::Writing(_), Ok(_)) => self.drain_flag = Flag::Synced,
-            (Flag::Writing(_), Err(_)) => self.drain_flag = Flag::Failed,
+        let flag = &mut self.handover.flag;
+        match (*flag, state) {
+            (Flag::Writing(writes @ 2..), _) => *flag = Flag::Writing(writes - 1),
+            (Flag::Writing(_), Ok(_)) => *flag = Flag::Synced,
+            (Flag::Writing(_), Err(_)) => *flag = Flag::Failed,
             // The directory says that an earlier process was draining.
             (_, Ok(true)) if !self.drain.is_on() => self.switch_drain(cx, true),
             _ => {}
         }
     }
 
-    /// True once all that this node has confirmed is freshly confirmed elsewhere, or has expired.
+    /// True while all that this node has confirmed is freshly confirmed elsewhere, or has expired. The disk may be
+    /// an old copy, so only the peers' lists show all that this key has confirmed.
     pub fn is_safe_to_wipe(&self) -> bool {
         self.drain.is_on()
-            && self.drain_flag == Flag::Synced
+            && self.handover.flag == Flag::Synced
             && self.drain.open().next().is_none()
             && !self.is_unread()
-            && !self.is_refilling()
+            && (self.repairing.round != Round::Listing || self.handover.skips_round)
     }
 
     /// Stops waiting for the parts of blocks that repair has sought in vain, and that have been `lost` since a time.
-    /// No peer could ever confirm such a block.
+    /// No peer could ever confirm such a block. A supplied block was confirmed whole, so the drain goes on naming it.
     pub(crate) fn waive_parts(&mut self, lost: impl Fn(Root, Time) -> bool) {
+        let is_part = |it: &Entry| !it.may_be_whole() && it.lease(ClaimKey::Pinned).is_none();
         for root in self.jobs.stalled() {
             if self.drain.is_on()
-                && self.ledger.get(root).is_some_and(|entry| !entry.may_be_whole())
+                && self.ledger.get(root).is_some_and(is_part)
                 && lost(root, self.drain.began_at)
             {
-                self.drain.close(root);
+                self.drain.waive(root);
             }
         }
     }
 
-    pub(super) fn tick_drain(&mut self, cx: &mut Cx) {
-        if self.drain_flag == Flag::Failed {
-            self.write_flag(cx);
+    pub(super) fn on_confirmer_gone(&mut self, cx: &Cx, peer: PeerId) {
+        self.drain.on_link_down(peer, |peers| self.handover.suffice(cx, peers));
+    }
+
+    /// Brings the debts up to date with the ledger, the set and the links.
+    fn review_debts(&mut self, cx: &Cx) {
+        if !self.drain.is_on() {
+            return;
         }
-        let (now, ledger) = (cx.now, &self.ledger);
-        self.drain.retain(now, ledger, |root| {
+        // An earlier disk may have confirmed these.
+        for root in self.jobs.awaited() {
+            if self.drain.is_unconfirmed(root) {
+                self.drain.add(cx.now, root);
+            }
+        }
+        let (ledger, state) = (&self.ledger, &mut self.handover);
+        let read = self.repairing.blocks.completed().keys().copied().chain(cx.members.me());
+        state.skips_round = !cx.is_follower()
+            && (cx.view.has_left
+                || cx.members.me().is_none()
+                || (cx.view.is_behind(cx.members)
+                    && cx.quorum.is_met(&read.map(|peer| peer.0).collect())));
+        let silent = self.drain.confirmers().filter(|&peer| !cx.is_live(peer));
+        let counted_by = (sure_set(cx), silent.map(|peer| peer.0).collect());
+        if state.counted_by != counted_by {
+            state.counted_by = counted_by;
+            self.drain.recount(|peers| state.suffice(cx, peers));
+        }
+        let have_ended = |root, debt: &Debt| {
             let is_on_disk = |entry: &Entry| !entry.readable().is_empty() || entry.has_unreadable();
             let is_held =
                 ledger.get(root).is_some_and(is_on_disk) || self.saving.buffer.get(root).is_some();
             // A follower confirms only supplies. Nobody takes those over, so they must expire.
             let is_pinned = ledger.get(root).is_some_and(|it| it.lease(ClaimKey::Pinned).is_some());
-            (is_pinned || !cx.is_follower()) && (is_held || !self.jobs.is_unawaited(root))
-        });
+            has_expired(cx, debt)
+                || (cx.is_follower() && !is_pinned)
+                || (!is_held && self.jobs.is_unawaited(root))
+        };
+        self.drain.review(cx.now, ledger, have_ended, |peers| state.suffice(cx, peers));
+    }
+
+    pub(super) fn tick_drain(&mut self, cx: &mut Cx) {
+        if self.handover.flag == Flag::Failed {
+            self.write_flag(cx);
+        }
+        self.review_debts(cx);
+        self.drain.confirmers().for_each(|peer| cx.command(Command::Keep(peer, LINGER)));
         if self.drain.open().next().is_none() || cx.is_follower() {
+            self.handover.settled_at = cx.now;
             return;
         }
-        let mut spare = (now - self.drain.began_at).div_duration_f64(WIDEN_EVERY) as usize;
-        let (mut asked, mut dials) = (IndexSet::EMPTY, cx.links.dial_budget);
-        for peer in cx.quorum.candidates().iter().copied().take(quorum::SMALL_SET) {
-            if are_enough(cx, &asked) {
-                let Some(left) = spare.checked_sub(1) else { break };
-                spare = left;
-            }
-            asked.insert(peer.0);
-            if cx.is_live(peer) {
-                cx.command(Command::Keep(peer, LINGER));
-                self.offer(cx, peer);
-            } else if dials > 0 {
-                dials -= 1;
-                cx.command(Command::Dial(peer, LINGER));
+        let (linked, mut to_dial): (Vec<_>, Vec<_>) =
+            self.peers_to_ask(cx).into_iter().partition(|&peer| cx.is_live(peer));
+        for peer in linked {
+            self.handover.dialled.remove(&peer);
+            cx.command(Command::Keep(peer, LINGER));
+            self.offer(cx, peer);
+        }
+        // Those that are down must not use up the dials.
+        to_dial.sort_by_key(|peer| self.handover.dialled.get(peer).map(|&(_, last)| last));
+        for peer in to_dial.into_iter().take(cx.links.dial_budget) {
+            self.handover.dialled.entry(peer).or_insert((cx.now, cx.now)).1 = cx.now;
+            cx.command(Command::Dial(peer, LINGER));
+        }
+    }
+
+    /// Enough peers that are linked or may soon be, some spare ones, and those before them that seem to be down.
+    fn peers_to_ask(&self, cx: &Cx) -> Vec<PeerId> {
+        let steps = (cx.now - self.handover.settled_at).div_duration_f64(WIDEN_EVERY) as usize;
+        let (mut peers, mut hopeful, mut most) = (Vec::new(), IndexSet::EMPTY, None);
+        let is_in_reach = |peer: &PeerId| cx.is_live(*peer) || !cx.members.is_hidden(*peer);
+        for peer in cx.quorum.candidates().iter().copied().filter(is_in_reach) {
+            peers.push(peer);
+            let dialled = self.handover.dialled.get(&peer);
+            if cx.is_live(peer) || dialled.is_none_or(|&(at, _)| cx.now - at < DIAL_PATIENCE) {
+                hopeful.insert(peer.0);
+                let count = hopeful.len() as usize;
+                if most.is_none() && are_enough(cx, &hopeful) {
+                    most = Some(count + steps * (1 + count / PEERS_PER_SPARE));
+                }
+                if most == Some(count) {
+                    break;
+                }
             }
         }
+        peers
     }
 
     fn offer(&mut self, cx: &mut Cx, peer: PeerId) {
@@ -136,9 +251,7 @@ impl Keeper {
             }
             let roots = self.drain.next_offer(cx.now, peer, ROOTS_PER_MESSAGE).into_iter();
             let blocks = Vec::from_iter(roots.filter_map(|root| {
-                let term = self.drain.promised(cx.now, &self.ledger, root)?;
-                // A pin is offered once it has its slot.
-                term.slot.and(Some((self.ledger.get(root)?.commitment, term)))
+                Some((self.ledger.get(root)?.commitment, self.drain.term(cx.now, root)?))
             }));
             if !blocks.is_empty() {
                 cx.request(peer, Repair::Offer { nonce, blocks: List(blocks) });
@@ -161,102 +274,14 @@ impl Keeper {
         {
             return cx.command(Command::Ban(peer, Offence::BadReceipt));
         }
-        for &(root, confirmed) in blocks {
-            let owed = self.drain.promised(cx.now, &self.ledger, root);
-            if owed.is_some_and(|owed| {
-                owed.slot.is_some()
-                    && confirmed.slot >= owed.slot
-                    && confirmed.left_ms >= owed.left_ms
-            }) {
-                self.drain.on_confirmed(root, peer, |peers| are_enough(cx, peers));
+        for &(root, kept) in blocks {
+            let Some(owed) = self.drain.term(cx.now, root) else { continue };
+            let last_slot = owed.slot.map(|slot| last_slot_kept(cx, slot));
+            if kept.slot >= last_slot && kept.left_ms >= owed.left_ms {
+                self.drain.on_confirmed(root, peer, |peers| self.handover.suffice(cx, peers));
+            } else {
+                self.drain.on_shortfall(cx.now, peer);
             }
-        }
-    }
-
-    /// True if a claim keeps its root for a term that `drainer` has offered. A slot that the chain has not
-    /// reached is covered by a claim which has taken its own slot since the offer.
-    fn covers(&self, cx: &Cx, drainer: PublicKey, lease: &Lease, term: Term) -> bool {
-        let (retention, first_offer) = (&self.ledger.retention, self.first_offers.get(&drainer));
-        let is_fresh = matches!(lease.claim, Claim::Adopted { from, .. } if from == drainer)
-            && first_offer.is_some_and(|&(_, at)| at <= lease.since);
-        // A claim is kept for a margin beyond its promise, which covers the moments between two nodes' saves.
-        let left = Duration::from_millis(term.left_ms).min(retention.promised());
-        let margin = retention.kept().saturating_sub(retention.promised());
-        (is_fresh || lease.claim.slot().is_none_or(|own| term.slot.is_some_and(|slot| own >= slot)))
-            && cx.now + left <= lease.kept_until.min(lease.owed_until + margin).max(cx.now)
-    }
-
-    pub(super) fn on_offer(
-        &mut self,
-        cx: &mut Cx,
-        peer: PeerId,
-        nonce: Nonce,
-        blocks: &[(Commitment, Term)],
-    ) {
-        let Some(key) = validator_key(cx, peer).filter(|_| self.may_confirm(cx)) else { return };
-        if self.first_offers.get(&key).is_none_or(|first| first.0 != nonce) {
-            self.first_offers.insert(key, (nonce, cx.now));
-        }
-        let mut room = self.jobs.room_for_offers(peer);
-        for &(commitment, term) in blocks {
-            let (root, entry) = (commitment.root(), self.ledger.get(commitment.root()));
-            let is_covered =
-                entry.is_some_and(|it| it.latest().any(|it| self.covers(cx, key, it, term)));
-            let fits = entry.is_some()
-                || (room > 0 && commitment.layout().block_bytes() <= cx.config.max_block_bytes);
-            room -= usize::from(fits && entry.is_none());
-            if !is_covered {
-                if !fits
-                    || self.is_full(cx)
-                    || !self.take_on_trust(cx, key, root, weight(cx, commitment))
-                {
-                    continue;
-                }
-                let last_live = *cx.members.calendar().live(cx.frontier()).end();
-                let slot = term.slot.filter(|&slot| slot <= last_live);
-                self.adopt(cx, commitment, key, Term { slot, ..term });
-            }
-            let is_short = self.servable(root).len() < commitment.layout().k();
-            if let Some(entry) = self.ledger.get_mut(root).filter(|_| is_short) {
-                let is_only_offered =
-                    entry.is_bare() && entry.latest().all(|it| it.claim.key() == ClaimKey::Adopted);
-                entry.is_verdict_due |= !entry.is_owed_whole();
-                self.review(cx, root);
-                if is_only_offered {
-                    self.jobs.on_offered(root, peer);
-                }
-                self.jobs.on_listed(cx.now, root, peer, false);
-            }
-        }
-        let mut kept = Vec::from_iter(blocks.iter().map(|&(block, term)| (block.root(), term)));
-        kept.retain(|&block| self.can_confirm(cx, key, block));
-        if !kept.is_empty() {
-            self.after_look(cx, AfterLook::Confirmation(peer, nonce, kept));
-        }
-    }
-
-    fn can_confirm(&self, cx: &Cx, drainer: PublicKey, (root, term): (Root, Term)) -> bool {
-        self.ledger.get(root).is_some_and(|entry| {
-            let mut synced = entry.latest().filter_map(|lease| entry.synced(lease.claim.key()));
-            synced
-                .any(|synced| synced.can_rebuild() && self.covers(cx, drainer, synced.lease, term))
-        })
-    }
-
-    /// Signs for those of these blocks that the disk still has.
-    pub(super) fn confirm(
-        &mut self,
-        cx: &mut Cx,
-        peer: PeerId,
-        nonce: Nonce,
-        mut blocks: Vec<(Root, Term)>,
-    ) {
-        let Some(key) = validator_key(cx, peer) else { return };
-        blocks.retain(|&block| self.can_confirm(cx, key, block));
-        if !blocks.is_empty() {
-            let signature =
-                cx.config.key.sign(&confirmation(&cx.config.chain, key, nonce, &blocks));
-            cx.answer(peer, Repair::Confirm { nonce, blocks: List(blocks), signature });
         }
     }
 }

@@ -15,7 +15,8 @@
 //! | `lists` | answering and reading lists |
 //! | `judging` | which listed blocks are kept |
 //! | `supplies` | pins and their records |
-//! | `handover` | both sides of a drain |
+//! | `handover` | this node's drain |
+//! | `takeover` | the blocks that a draining peer offers |
 //! | `queries` | what others may ask |
 
 mod dating;
@@ -30,6 +31,7 @@ mod queries;
 mod repairing;
 mod saving;
 mod supplies;
+mod takeover;
 
 use std::collections::BTreeMap;
 
@@ -43,14 +45,15 @@ use swell_types::{Config, Membership, PeerId, PublicKey, Slot, Time};
 use self::dating::Dating;
 use self::downtime::Downtime;
 use self::expiry::Expiry;
-use self::handover::Flag;
+use self::handover::Handover;
 pub use self::queries::{Facts, Listing};
 use self::repairing::Repairing;
 use self::saving::Saving;
 pub use self::supplies::SupplyError;
+use self::takeover::Takeovers;
 use crate::DiskNews;
 use crate::cx::Cx;
-use crate::drain::{Drain, Nonce};
+use crate::drain::Drain;
 use crate::ledger::{Ledger, Retention};
 use crate::pins::{OnTrust, Outbox, Records};
 use crate::repair::{Candidates, Jobs, Locator};
@@ -83,9 +86,8 @@ pub struct Keeper {
     outbox: Outbox,
     records: Records,
     drain: Drain,
-    drain_flag: Flag,
-    /// The nonce of each peer's latest drain, and when its first offer came.
-    first_offers: BTreeMap<PublicKey, (Nonce, Time)>,
+    handover: Handover,
+    takeovers: Takeovers,
 }
 
 /// A peer's key, if both ends of its link are validators.
@@ -113,8 +115,8 @@ impl Keeper {
             outbox: Outbox::new(u32::from_le_bytes(*session.first_chunk().expect("32 bytes"))),
             records: Records::default(),
             drain: Drain::default(),
-            drain_flag: Flag::Synced,
-            first_offers: BTreeMap::new(),
+            handover: Handover::default(),
+            takeovers: Takeovers::default(),
         }
     }
 
@@ -126,7 +128,8 @@ impl Keeper {
             Report::LinkDown(peer) => {
                 self.repairing.on_link_down(*peer);
                 self.saving.buffer.on_link_down(*peer);
-                self.drain.on_link_down(*peer);
+                self.takeovers.on_link_down(*peer);
+                self.on_confirmer_gone(cx, *peer);
             }
             Report::Tick(_) => {
                 self.tick_expiry(cx);
@@ -135,6 +138,7 @@ impl Keeper {
                 self.tick_downtime(cx);
                 self.tick_pins(cx);
                 self.tick_drain(cx);
+                self.tick_takeovers(cx);
             }
             Report::Message(peer, message) => match &**message {
                 Control::Repair { message } => self.on_message(cx, *peer, message),

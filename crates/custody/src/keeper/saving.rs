@@ -37,6 +37,10 @@ pub(super) enum AfterLook {
     Confirmation(PeerId, Nonce, Vec<(Root, Term)>),
 }
 
+/// The chunks that a read asks of the disk. If the live path waits for it, those that came from the buffer follow.
+/// Otherwise it checks a block that a peer has offered.
+type Read = (IndexSet, Option<Vec<Chunk>>);
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Saving {
     pub buffer: Buffer,
@@ -47,8 +51,7 @@ pub(super) struct Saving {
     failed: VecDeque<Root>,
     /// What the live path has been told that it can read.
     offered: BTreeMap<Root, (Commitment, IndexSet)>,
-    /// For each read under way: the chunks asked of the disk, and those that came from the buffer.
-    reads: BTreeMap<Root, VecDeque<(IndexSet, Vec<Chunk>)>>,
+    reads: BTreeMap<Root, VecDeque<Read>>,
     /// What waits for the look that is under way, and for the next.
     looking: Vec<AfterLook>,
     next_look: Vec<AfterLook>,
@@ -397,11 +400,21 @@ impl Keeper {
         if rest.is_empty() {
             return cx.command(Command::Read(root, Ok(Pieces::from_iter(buffered))));
         }
+        self.read(cx, root, rest, Some(buffered));
+    }
+
+    pub(super) fn read(
+        &mut self,
+        cx: &mut Cx,
+        root: Root,
+        chunks: IndexSet,
+        buffered: Option<Vec<Chunk>>,
+    ) {
         let reads = self.saving.reads.entry(root).or_default();
-        reads.push_back((rest.clone(), buffered));
+        reads.push_back((chunks.clone(), buffered));
         // An answer names only its root, so a second read waits for the first.
         if reads.len() == 1 {
-            cx.disk(DiskJob::Load(root, rest));
+            cx.disk(DiskJob::Load(root, chunks));
         }
     }
 
@@ -419,6 +432,10 @@ impl Keeper {
             }
             Err(_) => cx.command(Command::Incident(Incident::LoadFailed)),
         }
+        let Some(buffered) = buffered else {
+            let is_sound = result.is_ok_and(|it| it.chunks.len() == asked.len() as usize);
+            return self.on_offered_read(cx, root, is_sound);
+        };
         let result = result.map(|pieces| pieces.chunks.into_iter().chain(buffered).collect());
         cx.command(Command::Read(root, result));
     }

@@ -41,15 +41,25 @@ pub enum SupplyError {
     Draining,
     /// The process is on standby, so no peer could record the pin.
     Standby,
-    /// Every validator set that had this node has expired, so no validator could fetch the block.
+    /// This node has left the validator set, so validators could not fetch the block for a whole retention.
     LeftSet,
 }
 
-/// True if validators no longer admit this node. After a restart its sets are gone, and only its
-/// signing record tells it from a node that has yet to join.
+/// True if validators will admit this node for as long as a block of `slot` is retained, so that they can fetch it.
+/// That takes a set which has this node, and does not expire sooner.
+pub(super) fn is_admitted_for(cx: &Cx, slot: Slot) -> bool {
+    let calendar = cx.members.calendar();
+    let oldest = cx.members.epoch_of(calendar.before(slot, calendar.kept() - calendar.retained()));
+    let first = oldest.map_or(0, |epoch| epoch.first_slot());
+    let mut lasting = cx.members.epochs().iter().rev().take_while(|it| it.first_slot() >= first);
+    lasting.any(|epoch| epoch.find(&cx.members.key()).is_some())
+}
+
+/// True if validators will stop admitting this node within a retention. After a restart its sets may be gone, and
+/// only its signing record tells it from a node that has yet to join.
 fn has_left(cx: &Cx) -> bool {
-    let is_forgotten = cx.members.me().is_none() && cx.config.last_recorded.is_some();
-    !cx.is_follower() && (cx.view.has_left || is_forgotten)
+    let was_validator = cx.members.me().is_some() || cx.config.last_recorded.is_some();
+    !cx.is_follower() && was_validator && !is_admitted_for(cx, cx.frontier())
 }
 
 fn supplied_room(cx: &Cx) -> u64 {
@@ -63,9 +73,11 @@ fn trusted_room(cx: &Cx) -> u64 {
 
 /// The bytes of that room which a pin takes. A roll of drains gathers many nodes' pins, so small ones take little.
 pub(super) fn weight(cx: &Cx, block: Commitment) -> u64 {
-    let largest = cx.config.max_block_bytes;
-    let least = largest.div_ceil((MAX_TRUSTED / trusted_room(cx)).max(1));
-    block.layout().block_bytes().clamp(least, largest)
+    block.layout().block_bytes().clamp(least_weight(cx), cx.config.max_block_bytes)
+}
+
+pub(super) fn least_weight(cx: &Cx) -> u64 {
+    cx.config.max_block_bytes.div_ceil((MAX_TRUSTED / trusted_room(cx)).max(1))
 }
 
 impl Keeper {
@@ -181,7 +193,7 @@ impl Keeper {
             && let Some(&Claim::Adopted { from, .. }) =
                 entry.lease(ClaimKey::Adopted).map(|it| &it.claim)
         {
-            self.on_trust.insert(from, root, weight(cx, entry.commitment));
+            self.on_trust.insert(from, root, weight(cx, entry.commitment), (cx.now, cx.frontier()));
         }
         if self.repairing.round != Round::Listing || cx.is_follower() {
             self.record_pin(cx, root);
@@ -225,7 +237,7 @@ impl Keeper {
         let has_room =
             self.on_trust.has_room(key, root, trusted_room(cx), cx.config.max_block_bytes);
         if has_room {
-            self.on_trust.insert(key, root, bytes);
+            self.on_trust.insert(key, root, bytes, (cx.now, cx.frontier()));
         }
         has_room
     }

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use swell_codec::Root;
-use swell_types::PublicKey;
+use swell_types::{PublicKey, Slot, Time};
 
 #[derive(Clone, Debug, Default)]
 struct Room {
-    /// Each root, with the bytes that it counts for.
-    roots: BTreeMap<Root, u64>,
+    /// Each root, with the bytes that it counts for, and the time and slot at which it first took room.
+    roots: BTreeMap<Root, (u64, (Time, Slot))>,
     bytes: u128,
 }
 
@@ -29,16 +29,35 @@ impl OnTrust {
             || (own.bytes < room && total < 2 * room)
     }
 
-    pub fn insert(&mut self, key: PublicKey, root: Root, bytes: u64) {
+    pub fn insert(&mut self, key: PublicKey, root: Root, bytes: u64, now: (Time, Slot)) {
+        let since = self.since(key, root).unwrap_or(now);
         let room = self.rooms.entry(key).or_default();
+        room.remove(root);
         room.bytes += u128::from(bytes);
-        room.bytes -= u128::from(room.roots.insert(root, bytes).unwrap_or(0));
+        room.roots.insert(root, (bytes, since));
     }
 
+    /// The time and the slot since which a root has been kept on this key's word.
+    pub fn since(&self, key: PublicKey, root: Root) -> Option<(Time, Slot)> {
+        Some(self.rooms.get(&key)?.roots.get(&root)?.1)
+    }
+
+    /// Takes a root out of one key's room.
+    pub fn release(&mut self, key: PublicKey, root: Root) {
+        self.rooms.entry(key).and_modify(|room| room.remove(root));
+    }
+
+    /// Takes a root out of every room.
     pub fn remove(&mut self, root: Root) {
         self.rooms.retain(|_, room| {
-            room.bytes -= u128::from(room.roots.remove(&root).unwrap_or(0));
+            room.remove(root);
             !room.roots.is_empty()
         });
+    }
+}
+
+impl Room {
+    fn remove(&mut self, root: Root) {
+        self.bytes -= self.roots.remove(&root).map_or(0, |(bytes, _)| u128::from(bytes));
     }
 }

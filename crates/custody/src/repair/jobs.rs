@@ -34,6 +34,11 @@ const PATIENCE_PER_VALIDATOR: Duration = Duration::from_millis(100);
 pub const LONG_PATIENCE: Duration = Duration::from_secs(60);
 
 impl Job {
+    /// True if the job is only for a drain, which has stopped repeating its offer. Its disk may have died.
+    fn is_withdrawn(&self, now: Time) -> bool {
+        self.offerer().is_some() && self.need.header.is_none() && now - self.offered_at >= TURN
+    }
+
     /// Offers come afresh in each turn and on each link, so readiness has most of its patience again.
     fn expect_offer(&mut self) {
         if self.wait == Wait::Awaited {
@@ -116,20 +121,29 @@ impl Jobs {
         });
     }
 
-    /// A peer that drains has offered a root, which is owed for no other reason.
-    pub fn on_offered(&mut self, root: Root, peer: PeerId) {
+    /// A peer that drains has offered a root. With `is_only_offered`, it is owed for no other reason.
+    pub fn on_offered(&mut self, now: Time, root: Root, peer: PeerId, is_only_offered: bool) {
         let failures = |peer| self.failed_offers.get(&peer).copied().unwrap_or(0);
-        self.all.edit(root, |job| match job.wait {
-            Wait::Offered(other) if failures(other) <= failures(peer) => {}
-            Wait::Offered(_) | Wait::Background => job.wait = Wait::Offered(peer),
-            Wait::Awaited | Wait::Unobtainable => {}
+        self.all.edit(root, |job| {
+            let is_for_peer = match job.wait {
+                Wait::Offered(other) => {
+                    other == peer || failures(peer) < failures(other) || job.is_withdrawn(now)
+                }
+                Wait::Background => is_only_offered,
+                Wait::Awaited | Wait::Unobtainable => false,
+            };
+            if is_for_peer {
+                (job.wait, job.offered_at) = (Wait::Offered(peer), now);
+            }
         });
     }
 
     /// How many more of a peer's offered blocks may get a job. False offers thus cost little memory.
-    pub fn room_for_offers(&self, peer: PeerId) -> usize {
+    /// Jobs that have failed or are withdrawn take no room, or they would keep out the blocks that it can give.
+    pub fn room_for_offers(&self, now: Time, peer: PeerId) -> usize {
         let room = OFFERS_PER_PEER[usize::from(self.failed_offers.get(&peer) == Some(&0))];
-        room.saturating_sub(self.all.with(Wait::Offered(peer)).count())
+        let jobs = self.all.with(Wait::Offered(peer)).filter_map(|root| self.all.get(root));
+        room.saturating_sub(jobs.filter(|job| job.turns == 0 && !job.is_withdrawn(now)).count())
     }
 
     /// Gives the next awaited blocks whose holders have not been counted, and begins the counts.
@@ -325,6 +339,7 @@ impl Jobs {
             let makes_way = is_awaiting && job.wait == Wait::Background && job.whole_at.is_some();
             matches!(job.phase, Phase::Resting { until } if cx.now >= until)
                 && !makes_way
+                && !job.is_withdrawn(cx.now)
                 && !arriving.contains(root)
                 && may_start(*root)
         });

@@ -53,13 +53,27 @@ pub struct Job {
     pub is_relayed: bool,
     /// Once they have been asked, the peers that have the whole block from this node's downtime.
     pub whole_at: Option<IndexSet>,
+    /// When the peer of [`Wait::Offered`] last offered the block.
+    pub offered_at: Time,
 }
 
 impl Job {
     pub fn new(need: Need, wait: Wait, from: Time) -> Self {
         let (listers, progress, best, stalled, turns, is_relayed, whole_at) = Default::default();
         let phase = Phase::Resting { until: from };
-        Self { need, phase, wait, listers, progress, best, stalled, turns, is_relayed, whole_at }
+        Self {
+            need,
+            phase,
+            wait,
+            listers,
+            progress,
+            best,
+            stalled,
+            turns,
+            is_relayed,
+            whole_at,
+            offered_at: from,
+        }
     }
 
     /// True of a pin whose holder has not been found.

@@ -1,5 +1,7 @@
 //! When a disk may go.
 
+mod debts;
+
 use swell_types::Term;
 use swell_types::wire::List;
 use swell_types::wire::repair::{Repair, confirmation};

@@ -32,6 +32,8 @@ pub struct Disk {
     reached: Slot,
     is_draining: bool,
     pub is_full: bool,
+    /// The roots whose first chunk is damaged, which only a read shows.
+    pub rotten: BTreeSet<Root>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -74,7 +76,7 @@ pub struct Net {
     pub epoch: Arc<Epoch>,
     /// The sets that a node is given at its start.
     pub sets: Vec<Arc<Epoch>>,
-    configure: fn(&mut Config),
+    pub configure: fn(&mut Config),
     pub blocks: BTreeMap<Root, Arc<Encoded>>,
     /// Until when each link is kept. Both directions have an entry.
     links: BTreeMap<(usize, usize), Time>,
@@ -554,6 +556,15 @@ impl Net {
                     disk.tombstones.push(root);
                 }
                 return;
+            }
+            DiskJob::Load(root, wanted) => {
+                let mut held = disk.roots.get_mut(&root).map(|it| &mut it.0);
+                if let Some(held) = held.as_mut().filter(|_| disk.rotten.remove(&root)) {
+                    held.remove(0);
+                }
+                let sound = held.map(|held| held.intersection(&wanted)).unwrap_or_default();
+                let chunks = sound.iter().map(|index| self.blocks[&root].chunk(index));
+                DiskNews::Loaded(root, Ok(chunks.collect()))
             }
             DiskJob::Look => DiskNews::Looked,
             DiskJob::Draining(is_draining) => {

@@ -72,12 +72,16 @@ fn with_a_leaver(configure: fn(&mut Config)) -> Net {
 }
 
 #[test]
-fn a_leaver_takes_supplies_only_while_validators_admit_it() {
-    let mut net = with_a_leaver(only_slots_count);
+fn a_leaver_takes_supplies_only_if_validators_admit_it_for_their_retention() {
+    let mut net = Net::new(4, 0, only_slots_count);
+    net.replace_sets(&[(0, 0..4), (10, 0..3)], false);
+    net.advance(12);
     let (early, late) = (net.block(100), net.block(100));
     assert_eq!(net.supply(3, early), Ok(()));
-    net.advance(100);
-    assert_eq!(net.supply(3, late), Err(SupplyError::LeftSet));
+    for slots in [1, 37, 100] {
+        net.advance(slots);
+        assert_eq!(net.supply(3, late), Err(SupplyError::LeftSet));
+    }
     assert!(net.hold([3], early) && !net.hold([3], late));
 
     let roster = net.sets[0].roster().clone();

@@ -1,0 +1,256 @@
+//! Takes over the blocks that a draining peer offers.
+//!
+//! The drainer gives up its copy on this node's word. So this node signs only for a block that it has just read
+//! back from its disk, for the term that it will really keep, and only if validators will admit it for that term.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use swell_codec::{Commitment, Root};
+use swell_types::wire::List;
+use swell_types::wire::repair::{Repair, confirmation};
+use swell_types::{Claim, ClaimKey, PeerId, PublicKey, Term, Time};
+
+use super::handover::{last_slot_kept, may_lack_set};
+use super::saving::AfterLook;
+use super::supplies::{is_admitted_for, least_weight, weight};
+use super::{Keeper, validator_key};
+use crate::cx::Cx;
+use crate::drain::Nonce;
+use crate::ledger::Lease;
+
+/// So many offers of one peer may wait for their reads, times the chain's scale. It repeats the others.
+const WAITING_OFFERS: usize = 16;
+/// No read begins while so many bytes are being read, or once so many have been in this tick.
+const READING_BYTES: u64 = 4 << 20;
+const BYTES_PER_TICK: u64 = 32 << 20;
+/// A read of a small block counts for this much.
+const LEAST_READ_BYTES: u64 = 16 << 10;
+
+/// The blocks of one offer that this node holds.
+#[derive(Clone, Debug)]
+struct Offer {
+    peer: PeerId,
+    nonce: Nonce,
+    unread: Vec<(Root, Term)>,
+    /// Each has the bytes that its read counts for.
+    reading: Vec<(Root, Term, u64)>,
+    read: Vec<(Root, Term)>,
+}
+
+/// What this node knows of a linked peer's drain.
+#[derive(Clone, Debug, Default)]
+struct Drainer {
+    nonce: Nonce,
+    first_offer_at: Time,
+    waiting: VecDeque<Offer>,
+    /// The roots that wait for a read, or are being read.
+    pending: BTreeSet<Root>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Takeovers {
+    drainers: BTreeMap<PeerId, Drainer>,
+    /// One offer is read at a time, and the drainers take turns.
+    current: Option<Offer>,
+    last_served: Option<PeerId>,
+    spent_bytes: u64,
+}
+
+impl Takeovers {
+    pub fn on_link_down(&mut self, peer: PeerId) {
+        self.drainers.remove(&peer);
+    }
+
+    fn next_offer(&mut self) -> Option<Offer> {
+        let due = self.drainers.iter_mut().filter(|(_, it)| !it.waiting.is_empty());
+        let (&peer, drainer) = due.min_by_key(|(peer, _)| Some(**peer) <= self.last_served)?;
+        self.last_served = Some(peer);
+        drainer.waiting.pop_front()
+    }
+}
+
+/// True if the chain has not reached a term's slot, as far as this node knows.
+fn is_ahead(cx: &Cx, term: Term) -> bool {
+    term.slot.is_none_or(|slot| slot > *cx.members.calendar().live(cx.frontier()).end())
+}
+
+impl Keeper {
+    /// True if a claim keeps its root for as much of an offered term as this node ever promises. A slot that the
+    /// chain has not reached is covered by a claim which has taken its own slot since the offer.
+    fn covers(&self, cx: &Cx, peer: PeerId, lease: &Lease, term: Term) -> bool {
+        let (retention, key) = (&self.ledger.retention, validator_key(cx, peer));
+        let is_fresh = matches!(lease.claim, Claim::Adopted { from, .. } if Some(from) == key)
+            && self
+                .takeovers
+                .drainers
+                .get(&peer)
+                .is_some_and(|it| it.first_offer_at <= lease.since);
+        // A claim is kept for a margin beyond its promise, which covers the moments between two nodes' saves.
+        let left = Duration::from_millis(term.left_ms).min(retention.promised());
+        let margin = retention.kept().saturating_sub(retention.promised());
+        ((is_fresh && is_ahead(cx, term))
+            || lease.claim.slot().is_none_or(|own| term.slot.is_some_and(|slot| own >= slot)))
+            && cx.now + left <= lease.kept_until.min(lease.owed_until + margin).max(cx.now)
+    }
+
+    fn may_take_over(&self, cx: &Cx, term: Term) -> bool {
+        self.may_confirm(cx)
+            && !may_lack_set(cx)
+            && is_admitted_for(cx, term.slot.unwrap_or(cx.frontier()))
+    }
+
+    pub(super) fn on_offer(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        nonce: Nonce,
+        blocks: &[(Commitment, Term)],
+    ) {
+        let Some(key) = validator_key(cx, peer) else { return };
+        let drainers = &mut self.takeovers.drainers;
+        if drainers.get(&peer).is_none_or(|it| it.nonce != nonce) {
+            drainers.insert(peer, Drainer { nonce, first_offer_at: cx.now, ..Drainer::default() });
+        }
+        let mut room = self.jobs.room_for_offers(cx.now, peer);
+        for &(commitment, term) in blocks {
+            let (root, entry) = (commitment.root(), self.ledger.get(commitment.root()));
+            let is_covered =
+                entry.is_some_and(|it| it.latest().any(|it| self.covers(cx, peer, it, term)));
+            let fits = entry.is_some()
+                || (room > 0 && commitment.layout().block_bytes() <= cx.config.max_block_bytes);
+            room -= usize::from(fits && entry.is_none());
+            if self.may_take_over(cx, term)
+                && (is_covered || (fits && self.adopt_offered(cx, key, commitment, term)))
+            {
+                self.fetch_offered(cx, peer, root);
+            }
+        }
+        let mut unread = Vec::from_iter(blocks.iter().map(|&(block, term)| (block.root(), term)));
+        unread.retain(|&block| self.can_confirm(cx, peer, block));
+        let drainer = self.takeovers.drainers.entry(peer).or_default();
+        let has_room = drainer.waiting.len() < WAITING_OFFERS * cx.scale();
+        unread.retain(|&(root, _)| has_room && drainer.pending.insert(root));
+        if !unread.is_empty() {
+            let (reading, read) = Default::default();
+            drainer.waiting.push_back(Offer { peer, nonce, unread, reading, read });
+            self.read_offered(cx);
+        }
+    }
+
+    /// Claims an offered block, and says whether it could. A key may prolong a root only during one retention from
+    /// the first time, or a liar could keep any block for ever.
+    fn adopt_offered(
+        &mut self,
+        cx: &mut Cx,
+        key: PublicKey,
+        block: Commitment,
+        term: Term,
+    ) -> bool {
+        let (root, entry) = (block.root(), self.ledger.get(block.root()));
+        if entry.is_some_and(|it| it.lease(ClaimKey::Adopted).is_none()) {
+            self.on_trust.release(key, root);
+        }
+        let is_overdue = self.on_trust.since(key, root).is_some_and(|(at, slot)| {
+            cx.now - at > self.ledger.retention.kept() && cx.frontier() > last_slot_kept(cx, slot)
+        });
+        // A block that a header keeps takes no more of the disk for now.
+        let is_kept = entry.is_some_and(|it| it.latest_slot().is_some() && it.may_be_whole());
+        let bytes = if is_kept { least_weight(cx) } else { weight(cx, block) };
+        if is_overdue || self.is_full(cx) || !self.take_on_trust(cx, key, root, bytes) {
+            return false;
+        }
+        let slot = term.slot.filter(|_| !is_ahead(cx, term));
+        self.adopt(cx, block, key, Term { slot, ..term });
+        true
+    }
+
+    fn fetch_offered(&mut self, cx: &mut Cx, peer: PeerId, root: Root) {
+        let servable = self.servable(root).len();
+        let Some(entry) = self.ledger.get_mut(root).filter(|it| servable < it.k()) else { return };
+        let is_only_offered =
+            entry.is_bare() && entry.latest().all(|it| it.claim.key() == ClaimKey::Adopted);
+        entry.is_verdict_due |= !entry.is_owed_whole();
+        self.review(cx, root);
+        self.jobs.on_offered(cx.now, root, peer, is_only_offered);
+        self.jobs.on_listed(cx.now, root, peer, false);
+    }
+
+    pub(super) fn tick_takeovers(&mut self, cx: &mut Cx) {
+        self.takeovers.spent_bytes = self.takeovers.spent_bytes.saturating_sub(BYTES_PER_TICK);
+        self.read_offered(cx);
+    }
+
+    /// Begins the reads that may begin, and has each offer confirmed once all its blocks have been read.
+    fn read_offered(&mut self, cx: &mut Cx) {
+        while let Some(mut offer) =
+            self.takeovers.current.take().or_else(|| self.takeovers.next_offer())
+        {
+            while self.takeovers.spent_bytes < BYTES_PER_TICK
+                && offer.reading.iter().map(|it| it.2).sum::<u64>() < READING_BYTES
+                && let Some((root, term)) = offer.unread.pop()
+            {
+                let Some(entry) = self.ledger.get(root).filter(|it| it.held().len() >= it.k())
+                else {
+                    self.end_pending(offer.peer, root);
+                    continue;
+                };
+                let bytes = entry.commitment.layout().block_bytes().max(LEAST_READ_BYTES);
+                self.takeovers.spent_bytes += bytes;
+                offer.reading.push((root, term, bytes));
+                self.read(cx, root, entry.held().clone(), None);
+            }
+            if !offer.unread.is_empty() || !offer.reading.is_empty() {
+                self.takeovers.current = Some(offer);
+                return;
+            } else if !offer.read.is_empty() {
+                self.after_look(cx, AfterLook::Confirmation(offer.peer, offer.nonce, offer.read));
+            }
+        }
+    }
+
+    fn end_pending(&mut self, peer: PeerId, root: Root) {
+        self.takeovers.drainers.entry(peer).and_modify(|it| _ = it.pending.remove(&root));
+    }
+
+    /// The disk has read an offered block back. With `is_sound`, no chunk was damaged.
+    pub(super) fn on_offered_read(&mut self, cx: &mut Cx, root: Root, is_sound: bool) {
+        let Some(offer) = &mut self.takeovers.current else { return };
+        let done = offer.reading.extract_if(.., |it| it.0 == root);
+        offer.read.extend(done.filter(|_| is_sound).map(|(root, term, _)| (root, term)));
+        let peer = offer.peer;
+        self.end_pending(peer, root);
+        self.read_offered(cx);
+    }
+
+    fn can_confirm(&self, cx: &Cx, peer: PeerId, (root, term): (Root, Term)) -> bool {
+        self.ledger.get(root).is_some_and(|entry| {
+            let mut synced = entry.latest().filter_map(|lease| entry.synced(lease.claim.key()));
+            self.may_take_over(cx, term)
+                && self.servable(root).len() >= entry.k()
+                && synced.any(|it| it.can_rebuild() && self.covers(cx, peer, it.lease, term))
+        })
+    }
+
+    /// Signs for those of these blocks that the disk still has. Retentions may differ, so each signed term has the
+    /// last slot in which this node keeps the block, and no more time than it promises.
+    pub(super) fn confirm(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        nonce: Nonce,
+        mut blocks: Vec<(Root, Term)>,
+    ) {
+        let Some(key) = validator_key(cx, peer) else { return };
+        blocks.retain(|&block| self.can_confirm(cx, peer, block));
+        for (_, term) in &mut blocks {
+            term.slot = term.slot.map(|slot| last_slot_kept(cx, slot));
+            term.left_ms = term.left_ms.min(self.ledger.retention.promised().as_millis() as u64);
+        }
+        if !blocks.is_empty() {
+            let signature =
+                cx.config.key.sign(&confirmation(&cx.config.chain, key, nonce, &blocks));
+            cx.answer(peer, Repair::Confirm { nonce, blocks: List(blocks), signature });
+        }
+    }
+}
