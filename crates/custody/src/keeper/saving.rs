@@ -487,5 +487,6 @@ impl Keeper {
         if (is_gone || !keys.is_empty()) && !cx.is_follower() {
             self.jobs.on_lost(root);
         }
+        self.await_partial_pin(cx, root);
     }
 }

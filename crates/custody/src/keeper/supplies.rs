@@ -198,6 +198,18 @@ impl Keeper {
         if self.repairing.round != Round::Listing || cx.is_follower() {
             self.record_pin(cx, root);
         }
+        self.await_partial_pin(cx, root);
+    }
+
+    /// Has readiness wait for a pin of which the disk has only a part. No peer's list would show that it is lacking.
+    pub(super) fn await_partial_pin(&mut self, cx: &Cx, root: Root) {
+        let is_partial = self.ledger.get(root).is_some_and(|entry| {
+            entry.readable().len() < entry.k() && PINS.iter().any(|&key| entry.lease(key).is_some())
+        });
+        if is_partial && !cx.is_follower() {
+            self.plan(cx, root);
+            self.jobs.wait_for(root);
+        }
     }
 
     /// Records the pins that were on the disk. That waits for the keepers' lists, since the disk may be old.
