@@ -91,7 +91,12 @@ impl Spare {
         let _ = map.advise_range(memmap2::Advice::HugePage, start, huge_bytes);
         // Threads that fault on the same huge page at once each clear one, and all but one are
         // thrown away. So each page is first touched by a single thread.
-        map[start..start + huge_bytes].par_chunks_mut(HUGE_PAGE_BYTES).for_each(|page| page[0] = 0);
+        let huge_pages = &mut map[start..start + huge_bytes];
+        match rayon::current_thread_index() {
+            Some(_) => huge_pages.par_chunks_mut(HUGE_PAGE_BYTES).for_each(|page| page[0] = 0),
+            // Outside a pool, rayon would start its global one, and panic if it could have no threads.
+            None => huge_pages.chunks_mut(HUGE_PAGE_BYTES).for_each(|page| page[0] = 0),
+        }
         map[start + huge_bytes..start + len]
             .iter_mut()
             .step_by(PAGE_BYTES)

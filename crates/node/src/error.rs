@@ -100,9 +100,9 @@ pub enum Error {
     /// A validator set came out of order.
     #[error("another validator set already begins at slot {0}; give a later first slot")]
     EpochOrder(Slot),
-    /// A validator set came too far ahead of its time, or hundreds came within one slot.
+    /// A validator set came too far ahead of its time, or the retained slots have too many.
     #[error(
-        "a node takes {MAX_FUTURE_EPOCHS} future epochs at most, and a few hundred in all; \
+        "a node takes {MAX_FUTURE_EPOCHS} future epochs at most, and 256 to 2,048 for the retained slots; \
          add more once some slots have passed"
     )]
     TooManyEpochs,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Deserializer, Serialize, de};
 use swell_protocol::{
     BadEntry, Calendar, Consecutive, Entries, Epoch, Listed, ProposersPerSlot, Roster, RosterError,
-    Schedule, Slot, StakeWeighted, Told,
+    Schedule, Slot, StakeWeighted, Told, Validator,
 };
 
 /// A node takes so many sets ahead of their time. A chain knows its next, or perhaps the next few.
@@ -20,9 +20,6 @@ const MAX_VALIDATORS: usize = 10_000;
 
 /// A turn for every slot of two months, at 6 s a slot. A written set then still fits its file.
 const MAX_TURNS: usize = 1_000_000;
-
-/// Room for the longest name in the DNS, and a port.
-const MAX_LABEL_BYTES: usize = 260;
 
 /// Who validates from some slot on, and in what order they propose.
 #[derive(Clone, Debug)]
@@ -120,10 +117,9 @@ impl ValidatorSet {
     /// Checks that nothing is too large, and that listed turns name validators.
     pub(crate) fn check(&self) -> Result<(), BadEpoch> {
         let validators = self.roster.validators();
-        let mut labels = validators.iter().flat_map(|v| [&v.address, &v.region]).flatten();
         if self.first_slot > MAX_SLOT
             || validators.len() > MAX_VALIDATORS
-            || labels.any(|label| label.len() > MAX_LABEL_BYTES)
+            || !validators.iter().all(Validator::has_short_labels)
             || matches!(&self.turns, Turns::Listed(turns) if turns.len() > MAX_TURNS)
         {
             return Err(BadEpoch::TooLarge);
@@ -348,7 +344,8 @@ pub enum BadEpoch {
     /// Some part of it is beyond what a node takes.
     #[error(
         "the set is too large; give a first slot below 2^63, and at most {MAX_VALIDATORS} \
-         validators, {MAX_TURNS} turns, 256 proposers in a slot, and {MAX_LABEL_BYTES} bytes for an address or a region"
+         validators, {MAX_TURNS} turns, 256 proposers in a slot, and {} bytes for an address or a region",
+        Validator::MAX_LABEL_BYTES
     )]
     TooLarge,
 }

@@ -115,7 +115,7 @@ impl Swarm {
                 self.live.keep_sets(now, held, outrun);
                 let admitted = self.live.members().oldest_with_epoch();
                 self.outputs.push_back(Output::Expire(admitted));
-                Output::Prune(held.min(admitted))
+                Output::Prune(self.live.members().held_from().min(admitted))
             }
             custody::Output::Supplied(root, result) => Output::Supplied(root, result),
             custody::Output::Recorded(root) => Output::Recorded(root),

@@ -19,9 +19,10 @@ use self::proposers::Names;
 use crate::{Config, Content, Epoch, IndexSet, Lanes, PeerId, PublicKey};
 use crate::{Slot, Time, Validator};
 
-/// Epochs that a chain has outrun stay only while there are at most so many in all. A driver takes
-/// only so many, and one that replays its history must not be refused the next.
+/// Epochs that a chain has outrun admit their validators only while there are at most so many in all.
 const MAX_WITH_OUTRUN: usize = 200;
+/// So many epochs stay in memory after their slots have expired, however long their blocks are kept.
+const MAX_EXPIRED: usize = 256;
 /// So many of the slots that began last are remembered.
 const RECENT_SLOTS: usize = 8;
 /// Nodes that are in step are taken to be so many rounds apart at most.
@@ -63,6 +64,8 @@ pub struct Membership {
     recent: VecDeque<Slot>,
     /// Epochs do not expire from this slot on, since its block is still owed to their validators.
     outrun: Option<Slot>,
+    /// The first slot of which this node may have a block.
+    held_from: Slot,
     slot_began_at: Time,
     has_seen_slot_begin: bool,
     /// Until one has begun, the chain may yet tell this slot, or any later one.
@@ -92,6 +95,7 @@ impl Membership {
             slot,
             recent: [slot].into(),
             outrun: None,
+            held_from: Slot::MAX,
             slot_began_at: now,
             has_seen_slot_begin: false,
             earliest_slot: config.earliest_slot.unwrap_or(slot).min(slot),
@@ -135,8 +139,15 @@ impl Membership {
     /// Forgets the epochs that have no slot from `oldest` on, and the proposers before it.
     pub fn prune(&mut self, oldest: Slot) {
         self.told.prune(oldest);
-        let oldest = self.outrun.map_or(oldest, |outrun| outrun.min(oldest));
-        self.epochs.drain(..self.position(oldest).unwrap_or(0));
+        let expired = self.position(self.oldest_slot()).unwrap_or(0);
+        let floor = expired.checked_sub(MAX_EXPIRED).map_or(0, |at| self.epochs[at].first_slot());
+        self.held_from = self.outrun.map_or(oldest, |outrun| outrun.min(oldest)).max(floor);
+        self.epochs.drain(..self.position(self.held_from).unwrap_or(0));
+    }
+
+    /// The last [`prune`](Self::prune) has kept the epochs that have a slot from this one on.
+    pub fn held_from(&self) -> Slot {
+        self.held_from
     }
 
     /// Keeps the epochs from this slot on, which a fast chain has left behind before its time.

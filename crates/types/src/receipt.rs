@@ -149,13 +149,30 @@ impl Certificate {
 
     /// Checks every signature, that the signers have enough stake, and the stated margin.
     pub fn verify(&self, chain: &ChainId, epoch: &Epoch) -> Result<(), BadCertificate> {
+        self.check(chain, epoch, usize::MAX)
+    }
+
+    /// True if a certificate that has been verified also holds in `epoch`, which may have been given late.
+    /// All its receipts have one binding, so it checks the signature of only one.
+    pub fn still_holds(&self, chain: &ChainId, epoch: &Epoch) -> bool {
+        self.check(chain, epoch, 1).is_ok()
+    }
+
+    fn check(
+        &self,
+        chain: &ChainId,
+        epoch: &Epoch,
+        signatures: usize,
+    ) -> Result<(), BadCertificate> {
         if !self.header.is_in_turn(chain, epoch) {
             return Err(BadCertificate::Header);
         }
         let mut seen = BTreeSet::from([self.header.proposer]);
-        for receipt in &self.receipts {
+        for (nth, receipt) in self.receipts.iter().enumerate() {
             let counts = epoch.find(&receipt.signer).is_some() && seen.insert(receipt.signer);
-            if !counts || !Binding::of(epoch).verifies(receipt, chain, &self.header) {
+            if !counts
+                || (nth < signatures && !Binding::of(epoch).verifies(receipt, chain, &self.header))
+            {
                 return Err(BadCertificate::Receipt(receipt.signer));
             }
             if receipt.chunks.len() < self.header.commitment.layout().k() {

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use swell_codec::Root;
 use swell_types::quorum::Weight;
-use swell_types::wire::List;
 use swell_types::wire::lookup::{Lookup, RECEIPTS_PER_PAGE};
+use swell_types::wire::{Field, List, MAX_PACKET_BYTES};
 use swell_types::{Binding, Certificate, Header, PeerId, Receipt, Time};
 
 use crate::cx::Cx;
@@ -17,9 +17,17 @@ use crate::cx::Cx;
 /// A peer has this long for each page.
 const PAGE_TIME: Duration = Duration::from_secs(1);
 
+/// A liar can sign a receipt of many kilobytes, and a peer bans the sender of a packet that is too long.
+const MAX_PAGE_BYTES: usize = MAX_PACKET_BYTES / 2;
+
 /// Answers `WantCertificate`.
 pub fn send_page(cx: &mut Cx, peer: PeerId, certificate: &Certificate, first: u32) {
-    let page = certificate.receipts.iter().skip(first as usize).take(RECEIPTS_PER_PAGE);
+    let mut page_bytes = 0;
+    let rest = certificate.receipts.iter().skip(first as usize);
+    let page = rest.take(RECEIPTS_PER_PAGE).take_while(|receipt| {
+        page_bytes += receipt.encoded().len();
+        page_bytes <= MAX_PAGE_BYTES
+    });
     let (header, receipts) = (Box::new(certificate.header), List(page.cloned().collect()));
     cx.send(peer, Lookup::Certificate { header, first, receipts });
 }
@@ -56,11 +64,14 @@ impl Download {
         if (peer, header.id().root, first as usize) != expected || page.is_empty() {
             return None;
         }
-        let epoch = cx.members.epoch_of(header.slot)?;
+        let epoch = cx.members.schedule_of(header.slot)?;
         for receipt in page {
             let is_new = self.receipts.iter().all(|known| known.signer != receipt.signer);
+            let can_forward = receipt.encoded().len() <= MAX_PAGE_BYTES;
             epoch.find(&receipt.signer).filter(|_| {
-                is_new && Binding::of(epoch).verifies(receipt, &cx.config.chain, header)
+                is_new
+                    && can_forward
+                    && Binding::of(epoch).verifies(receipt, &cx.config.chain, header)
             })?;
             self.receipts.push(receipt.clone());
         }

@@ -156,10 +156,11 @@ impl Search {
             cx.command(Command::Ban(peer, Offence::BadHeader));
             return None;
         };
-        let epoch = cx.members.epoch_of(header.slot);
+        let epoch = cx.members.schedule_of(header.slot);
         if header.slot <= *cx.members.calendar().live(cx.frontier()).end()
             && (cx.members.was_proposer(header.slot, header.proposer)
-                || epoch.is_none_or(|epoch| epoch.may_propose(header.slot, &header.proposer)))
+                || cx.members.epoch_of(header.slot).is_none()
+                || epoch.is_some_and(|epoch| epoch.may_propose(header.slot, &header.proposer)))
         {
             query.header = Some(header);
         }

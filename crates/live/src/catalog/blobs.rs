@@ -13,7 +13,7 @@ use super::{Catalog, Refusal};
 use crate::cx::Cx;
 use crate::membership::Membership;
 use crate::signal::Alias;
-use crate::{BlobHeader, BlockId, Content, Dropped, IndexSet, Slot, Time};
+use crate::{BlobHeader, BlockId, Content, Dropped, IndexSet, PublicKey, Slot, Time};
 use crate::{Checked, MAX_ITEM_BLOBS};
 
 /// Packing adds a length to each item, so blobs may be longer than their items by one part in this many.
@@ -21,6 +21,10 @@ const PACKING_PART: u64 = 4;
 /// So many blobs of one slot are taken in a second. Each costs a few messages on every subscription,
 /// and peers would decline more, and a live block's with them.
 const MAX_BLOBS_PER_S: usize = 24;
+/// All proposers together may have so many blobs. Each takes an alias, and blocks need the rest.
+const COMMON_BLOBS: usize = super::MAX_RECORDS;
+/// Beyond that, each validator has an equal share of so many more.
+const RESERVED_BLOBS: usize = COMMON_BLOBS / 2;
 
 pub(crate) struct BlobRecord {
     pub header: Arc<BlobHeader>,
@@ -63,6 +67,16 @@ impl Catalog {
         headers.find(|header| header.content().block().is_some())
     }
 
+    /// True if this proposer may add a slice or a blob of items. Bytes that find no room travel in their block.
+    pub fn has_room_for_blob(&self, slot: Slot, proposer: PublicKey, members: &Membership) -> bool {
+        let count = self.blobs.len();
+        let has_share = || {
+            count < COMMON_BLOBS + RESERVED_BLOBS
+                && self.has_share_of(RESERVED_BLOBS, slot, proposer, members)
+        };
+        (count < COMMON_BLOBS || has_share()) && self.aliases.len() < super::MAX_ALIASES
+    }
+
     /// The length of the longest blob of items that a slot has room for.
     pub fn room_for_items(&self, slot: Slot) -> u64 {
         let items = || self.blobs_of(slot).filter(|blob| *blob.header.content() == Content::Items);
@@ -80,19 +94,20 @@ impl Catalog {
     ) -> Result<(), Refusal> {
         let slot = header.id().slot;
         let bytes = header.commitment().layout().block_bytes();
+        let has_alias = self.has_room_for_blob(slot, header.proposer(), members);
         let (is_early, has_room) = match header.content() {
             Content::Items => {
                 let recent = self.blobs_of(slot).filter(|it| it.is_recent(now) && !it.is_slice());
                 (
                     (slot > members.slot() && !members.is_open_to_items(slot))
                         || recent.count() >= MAX_BLOBS_PER_S,
-                    bytes < self.room_for_items(slot),
+                    has_alias && bytes < self.room_for_items(slot),
                 )
             }
             Content::Slice(slice) => (
                 slot > *members.live_slots().end()
                     || self.has_had_slices_too_fast(now, header, members),
-                self.has_room_for_slice(header, *slice),
+                has_alias && self.has_room_for_slice(header, *slice),
             ),
             Content::Recipe { block, .. } => (
                 slot > *members.live_slots().end(),

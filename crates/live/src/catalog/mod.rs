@@ -35,7 +35,7 @@ use crate::membership::{Membership, NEAR_ROUNDS};
 use crate::peers::Peers;
 use crate::seam::Report;
 use crate::signal::{Alias, Signal};
-use crate::{BlockId, ChainId, Checked, Config, Dropped, Header, Slot, Time, Timing};
+use crate::{BlockId, ChainId, Checked, Config, Dropped, Header, PublicKey, Slot, Time, Timing};
 
 /// Two roots prove equivocation, so a proposer's further ones for the slot are not relayed. They can be fetched by root.
 pub(crate) const MAX_ROOTS: usize = 2;
@@ -44,6 +44,8 @@ const LINGER: Duration = Duration::from_secs(30);
 /// With more records than this, those that are neither near nor in use go at once. Liars can sign that many
 /// for the rounds of one height. No peer can add a record while twice as many aliases are taken.
 const MAX_RECORDS: usize = 16_384;
+/// The aliases beyond this are kept for the blocks of sole proposers, and for this node's own.
+const MAX_ALIASES: usize = 3 * MAX_RECORDS;
 /// So many blocks a second go live in rounds that are not near, and that is saved up for so long. Liars
 /// may have had hundreds of those rounds, and each block is announced on every link that takes it.
 const FAR_ROUNDS: (f64, Duration) = (2.0, Duration::from_secs(4));
@@ -193,17 +195,28 @@ impl Catalog {
         self.aliases.len() < 2 * MAX_RECORDS
     }
 
-    /// True if a block or blob may have an alias. Several proposers could use up those that are kept for near
+    /// True if a block or recipe may have an alias. Several proposers could use up those that are kept for near
     /// slots, so each gets an equal share. Custody fetches a block that has none.
     fn has_room_for(&self, id: BlockId, members: &Membership) -> bool {
         let has_share = || {
-            let keys = members.epoch_of(id.slot).map_or(1, |it| it.roster().validators().len());
-            self.aliases.count_of(&id.proposer) * keys < MAX_RECORDS
-                && self.aliases.len() < 3 * MAX_RECORDS
+            self.has_share_of(MAX_RECORDS, id.slot, id.proposer, members)
+                && self.aliases.len() < MAX_ALIASES
         };
         self.has_room()
             || (members.is_near(id.slot, NEAR_ROUNDS)
                 && (!members.has_several_proposers(id.slot) || has_share()))
+    }
+
+    /// True if a proposer has used less than an equal share of so many aliases.
+    fn has_share_of(
+        &self,
+        aliases: usize,
+        slot: Slot,
+        proposer: PublicKey,
+        members: &Membership,
+    ) -> bool {
+        let keys = members.epoch_of(slot).map_or(1, |it| it.roster().validators().len());
+        self.aliases.count_of(&proposer) * keys < aliases
     }
 }
 

@@ -243,3 +243,35 @@ fn the_first_verdict_is_timed_from_the_first_sight_of_the_header_and_never_takes
         assert_eq!(timing, Timing { first_chunk: ms(10), last_chunk: ms(20), verdict: ms(30) });
     }
 }
+
+#[test]
+fn slices_of_many_proposers_leave_aliases_for_old_blocks_and_a_share_for_each_proposer() {
+    use crate::{BlobHeader, Content, Epoch, Listed, ProposersPerSlot, Roster, Slice};
+    use std::sync::Arc;
+
+    let roster = Roster::new(validators(0..80)).unwrap();
+    let all = Epoch::first(0, roster, [0; 32], Arc::new(Listed(vec![0])))
+        .with_proposers_per_slot(ProposersPerSlot::All);
+    let mut world = World::with(config(ME), Arc::new(all), SLOT);
+    let commitment = header_by(PROPOSER, SLOT, 9, 0).commitment;
+    // Offers a stream's slices until one is refused, and gives how many were taken.
+    let stream = |world: &mut World, proposer, slot| {
+        let config = config(PeerId(proposer));
+        let is_taken = |&nth: &u32| {
+            let slice = Content::Slice(Slice { offset: 9 * nth, bytes: 9 });
+            let header = BlobHeader::sign(&config.chain, &config.key, slot, commitment, slice);
+            world.cx.now += ms(1000);
+            let judged = world.catalog.check_blob(world.cx.now, &header, &world.peers.members);
+            let checked = judged.ok().and_then(|()| Checked::blob(&header.into(), &config.chain));
+            checked.map(|it| world.catalog.add_blob(&mut world.cx, &it)).is_some()
+        };
+        (0..500).take_while(is_taken).count()
+    };
+    let taken = Vec::from_iter((1..80).map(|proposer| stream(&mut world, proposer, SLOT)));
+    assert!(world.catalog.has_room(), "no old block can move");
+    assert!(taken[0] == 500 && taken.iter().all(|&count| count >= 100), "{taken:?}");
+
+    world.begin_slot(SLOT + 10);
+    world.catalog.prune_blobs(world.cx.now, &world.peers.members);
+    assert_eq!(stream(&mut world, 79, SLOT + 10), 500);
+}

@@ -116,7 +116,7 @@ impl Certificates {
         at: &Context,
     ) {
         let block = header.id();
-        let Some(epoch) = at.peers.members.epoch_of(block.slot) else { return };
+        let Some(epoch) = at.peers.members.schedule_of(block.slot) else { return };
         if !self.searches.contains_key(&block) {
             let is_allowed = |peer| {
                 self.budget.try_spend(cx.now, peer, COLLECTING_COST)
@@ -312,6 +312,11 @@ impl Certificates {
         self.requests.retain(|block, _| block.slot < first_slot);
     }
 
+    /// Ends the searches whose validator set, named by its first slot, is no longer known.
+    pub fn prune(&mut self, is_known: impl Fn(Slot) -> bool) {
+        self.searches.retain(|_, search| is_known(search.epoch.first_slot()));
+    }
+
     pub fn on_link_down(&mut self, peer: PeerId) {
         self.searches.values_mut().for_each(|search| search.on_link_down(peer));
     }
@@ -326,8 +331,8 @@ impl Certificates {
 
     /// Forgets what is no longer wanted, and asks again for what is overdue.
     pub fn tend(&mut self, cx: &mut Cx, at: &Context) {
-        let (now, members) = (cx.now, &at.peers.members);
-        self.searches.retain(|_, it| now < it.ends_at && members.has_epoch(it.epoch.first_slot()));
+        let now = cx.now;
+        self.searches.retain(|_, search| now < search.ends_at);
         self.requests.retain(|_, requests| now - requests.since < LIFETIME);
         for block in Vec::from_iter(self.searches.keys().copied()) {
             self.review(cx, block, at);

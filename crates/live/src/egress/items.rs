@@ -7,7 +7,8 @@
 //!
 //! The cap's time begins with the first item, so upkeep is paid from it too. What the items cannot pay is
 //! a *debt*. It is borrowed from the bytes that the block's credit would release over time. The rate of
-//! upkeep falls at once, so the debt never outgrows what there is to borrow.
+//! upkeep falls at once, so the debt never outgrows what there is to borrow. That would silence a node whose block is
+//! long awaited, so debts are written off after [`LONGEST_DEBT`].
 
 use std::time::Duration;
 
@@ -32,6 +33,8 @@ const WHEN_CONFIRMED: f64 = WORST_COST - 0.3;
 const STREAM_TRUST: f64 = 0.66;
 /// That share of so many of its newest bytes always counts, and of what its time earns. A slow stream has no savings, and could not pay for its next slice.
 const NEWEST_BYTES: f64 = 64_000.0;
+/// Items go ahead for three slots at most, and a slot usually lasts 6 s at most.
+const LONGEST_DEBT: Duration = Duration::from_secs(18);
 /// The cache takes a call's items within this long.
 const CACHE_TIME: Duration = Duration::from_millis(250);
 /// The accounts of so many slots are kept, which without rounds is all that are retained. Old ones are only reported.
@@ -81,7 +84,9 @@ pub(super) struct Budget {
     written_bytes: f64,
     /// What the blobs that have begun are expected to cost.
     promised: f64,
-    /// What the advance had gained when the first item came.
+    /// When the first item came.
+    began_at: Time,
+    /// What the advance had gained by then, and the debts that have been written off since.
     gained_before: f64,
 }
 
@@ -105,6 +110,10 @@ impl Budget {
     /// What the blobs and upkeep have cost, now that the advance has `gained` so much.
     fn cost(&self, gained: f64) -> f64 {
         self.spent as f64 + gained - self.gained_before
+    }
+
+    fn debt(&self, gained: f64) -> f64 {
+        (self.cost(gained) - self.earned()).max(0.0)
     }
 }
 
@@ -168,6 +177,7 @@ impl Egress {
             streamed_bytes: 0.0,
             written_bytes: 0.0,
             promised: 0.0,
+            began_at: now,
             gained_before: first_call.map_or(self.cap.gained(now), |(_, gained)| gained),
         });
         budget.item_bytes += item_bytes as f64;
@@ -206,10 +216,12 @@ impl Egress {
         let gained = self.cap.gained(now);
         for (&slot, items) in &mut self.items {
             let Some(budget) = &mut items.budget else { continue };
+            if now - budget.began_at > LONGEST_DEBT {
+                budget.gained_before += budget.debt(gained);
+            }
             budget.limit = (budget.earned() + budget.gained_before - gained) as usize;
             if now < budget.capped_until {
-                let debt = (budget.cost(gained) - budget.earned()).max(0.0);
-                let rate = (release_rate(0) - debt / WINDOW.as_secs_f64()).max(1.0);
+                let rate = (release_rate(0) - budget.debt(gained) / WINDOW.as_secs_f64()).max(1.0);
                 self.cap.begin_advance(now, Advance::Items(slot), rate, budget.capped_until);
             }
         }

@@ -629,3 +629,19 @@ fn a_later_blocks_headers_take_no_messages_past_an_earlier_blocks_credit() {
     };
     assert_eq!((100..200).map(PeerId).filter(is_sent).count(), BURST as usize / 1000 + 1);
 }
+
+#[test]
+fn items_whose_block_is_long_awaited_do_not_silence_their_proposer() {
+    for slot_ends_in in [ms(6000), ms(600_000)] {
+        let (mut rig, mut before) = (Rig::new(FAST), 0);
+        for step in 0..240 {
+            rig.egress.on_items(rig.world.now(), MY_SLOT, 100, START + slot_ends_in);
+            rig.wait(ms(500), false);
+            rig.be_greedy();
+            if step % 20 == 19 {
+                let sent = rig.total() - std::mem::replace(&mut before, rig.total());
+                assert!(step < 40 || sent > 150_000, "{sent} bytes in the 10 s to step {step}");
+            }
+        }
+    }
+}

@@ -60,6 +60,10 @@ impl Live {
         self.ask_for_slices();
     }
 
+    pub(super) fn has_room_for_blob(&self, slot: Slot) -> bool {
+        self.catalog.has_room_for_blob(slot, self.peers.members.key(), &self.peers.members)
+    }
+
     /// A slot has room for the blob that it can afford, unless another slot's block would suffer.
     pub(super) fn ask_for_blobs(&mut self) {
         let now = self.cx.now;
@@ -77,6 +81,7 @@ impl Live {
         if self.may_send_ahead(slot, 0).is_err()
             || !self.signable.contains(&slot)
             || bytes >= self.catalog.room_for_items(slot)
+            || !self.has_room_for_blob(slot)
             || !self.egress.begin_items(slot, bytes)
         {
             return self.cx.count_drop(Dropped::ExtraBlob);

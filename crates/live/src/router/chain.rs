@@ -65,7 +65,9 @@ impl Live {
         self.cx.now = now;
         self.peers.members.set_outrun(outrun);
         self.peers.members.prune(held);
+        // Whatever keeps a reference to a set must end before that set's overlay.
         self.prune_blobs();
+        self.certificates.prune(|epoch| self.peers.members.has_epoch(epoch));
         self.overlays.prune(|epoch| self.peers.members.has_epoch(epoch));
         self.cx.records.prune(held);
         self.close_unadmitted();

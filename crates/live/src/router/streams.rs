@@ -71,7 +71,7 @@ impl Live {
                 );
             }
             // Slices would gain nothing behind a backlog, and would add to it even if their block were then refused.
-            let room = if may_go && !self.advice().may_refuse() {
+            let room = if may_go && self.has_room_for_blob(slot) && !self.advice().may_refuse() {
                 self.room_for_slice(slot)
             } else {
                 Room::default()
@@ -102,7 +102,7 @@ impl Live {
 
     pub(super) fn on_cut(&mut self, slot: Slot, slice: Slice, blob: Arc<Encoded>) {
         let may_go = self.may_stream(slot) && self.signable.contains(&slot);
-        if self.streams.on_cut(self.cx.now, slot, slice, may_go) {
+        if self.streams.on_cut(self.cx.now, slot, slice, may_go && self.has_room_for_blob(slot)) {
             let header = Checked::sign_slice(&self.config, slot, blob.commitment(), slice);
             let bytes = blob.commitment().layout().block_bytes();
             // A process that has lost its disk may be sent a slice of its predecessor.

@@ -8,7 +8,7 @@ use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use swell_protocol::{Epoch, PeerId, PublicKey, Slot};
+use swell_protocol::{Calendar, Epoch, PeerId, PublicKey, Slot};
 
 use super::inbox::Mailer;
 use crate::error::Error;
@@ -28,9 +28,12 @@ const MAX_SLOW_LOOKUPS: usize = 64;
 /// A lookup cannot be cancelled, but after this long its dial goes on without it.
 const LOOKUP_PATIENCE: Duration = Duration::from_secs(2);
 
-/// A running node holds at most this many of the sets that it is given. A chain needs only those of
-/// the retained slots and the future ones, so with 100 retained it may have a new one in every slot.
-const MAX_GIVEN_EPOCHS: usize = 256;
+/// A running node takes so many sets for the retained slots and later ones. With the default retention,
+/// that is a new one in every slot of 300 ms. Expired sets do not count, so passing slots always make room.
+const MAX_RETAINED_EPOCHS: usize = 2048;
+
+/// It takes more than the first of these only while their tables of keys have fewer entries in all than the second.
+const LARGE_EPOCHS: (usize, usize) = (256, 256 * 10_000);
 
 /// Every epoch has a table of all the keys that came before it, so their number has a limit: several
 /// times the largest roster.
@@ -47,9 +50,7 @@ pub struct AddressBook {
     oldest: Slot,
     /// What each of them was made from.
     sets: Vec<(Arc<ValidatorSet>, EpochPrint)>,
-    /// How many of the epochs were given to the running node.
-    given: usize,
-    /// The keys of those, expired or not, and of the first.
+    /// The keys of the epochs that were given to the running node, expired or not, and of the first.
     keys: HashSet<PublicKey>,
     /// How often each validator that is about to move has been dialled.
     movers: BTreeMap<PeerId, usize>,
@@ -96,7 +97,6 @@ impl AddressBook {
             latest: epochs[0].clone(),
             epochs,
             oldest: 0,
-            given: 0,
             keys: keys_of(&first).collect(),
             sets: vec![(Arc::new(first), print)],
             movers,
@@ -128,10 +128,18 @@ impl AddressBook {
     }
 
     /// Whether there is room during `slot` for a new set from a client, which could give them without end.
-    pub fn check_room(&self, slot: Slot, set: &ValidatorSet) -> Result<(), Error> {
+    pub fn check_room(
+        &self,
+        calendar: Calendar,
+        slot: Slot,
+        set: &ValidatorSet,
+    ) -> Result<(), Error> {
         let future = self.epochs.iter().filter(|epoch| epoch.first_slot() > slot).count();
         let is_far = set.first_slot > slot && future >= MAX_FUTURE_EPOCHS;
-        if self.given >= MAX_GIVEN_EPOCHS || is_far {
+        let retained = self.epochs.len() - self.over_by(calendar.oldest(slot));
+        let most =
+            (LARGE_EPOCHS.1 / self.latest.key_count()).clamp(LARGE_EPOCHS.0, MAX_RETAINED_EPOCHS);
+        if retained >= most || is_far {
             return Err(Error::TooManyEpochs);
         }
         self.check_keys(set)
@@ -151,7 +159,6 @@ impl AddressBook {
 
     /// Like [`insert`](Self::insert), for a set that counts against the limits.
     pub fn give(&mut self, set: Arc<ValidatorSet>) -> Arc<Epoch> {
-        self.given += 1;
         self.keys.extend(keys_of(&set));
         self.insert(set)
     }
@@ -178,7 +185,6 @@ impl AddressBook {
         let over = self.over_by(oldest);
         self.epochs.drain(..over);
         self.sets.drain(..over);
-        self.given = self.given.min(self.epochs.len());
     }
 
     fn over_by(&self, slot: Slot) -> usize {

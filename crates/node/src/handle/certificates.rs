@@ -142,10 +142,13 @@ impl Node {
 /// A slot's validator set, unless this node has reason to doubt it.
 fn epoch_of(driver: &Driver, slot: Slot) -> Result<std::sync::Arc<Epoch>, Error> {
     let epoch = driver.epoch_of(slot).filter(|epoch| !epoch.ends_before(slot));
+    let members = driver.swarm().live().members();
     match epoch {
         _ if driver.lacks_set(slot) => Err(Error::Unreadable),
         None => Err(Error::NoValidatorSet(slot)),
-        Some(epoch) if driver.swarm().live().members().may_certify(&epoch, slot) => Ok(epoch),
+        Some(epoch) if members.schedule_of(slot).is_some() && members.may_certify(&epoch, slot) => {
+            Ok(epoch)
+        }
         Some(_) => Err(Error::CatchingUp),
     }
 }
@@ -175,7 +178,8 @@ fn seek(
     let stored = driver
         .swarm()
         .stored_certificate(root)
-        .filter(|it| it.header == header && !epoch.roster().can_aggregate());
+        .filter(|it| it.header == header && !epoch.roster().can_aggregate())
+        .filter(|it| it.still_holds(&driver.swarm().live().chain(), &epoch));
     match stored.map(AnyCertificate::Receipts).filter(|it| it.threshold(&epoch) >= Some(threshold))
     {
         Some(stored) => driver.clients.gathered.answer(&(block, threshold), &stored),

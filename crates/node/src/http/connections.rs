@@ -63,6 +63,9 @@ const MAX_CLOSING: usize = 8;
 /// That is far more than a live client on the same host needs.
 pub const STALL: Duration = Duration::from_secs(10);
 
+/// A transfer has made progress each time that so many more bytes have moved.
+const PROGRESS_BYTES: usize = 32 << 10;
+
 /// The node itself may have been paused. So what a client has done meanwhile gets this long to be seen.
 pub const LAST_LOOK: Duration = Duration::from_millis(100);
 
@@ -125,6 +128,8 @@ struct Activity {
     active_at: Instant,
     /// Since when it has taken nothing of an answer that is waiting.
     blocked_since: Option<Instant>,
+    /// When it last made progress in either direction, and the bytes that have moved since.
+    progress: (Instant, usize),
 }
 
 impl Connection {
@@ -138,6 +143,19 @@ impl Connection {
 
     pub fn access(&self) -> Option<Access> {
         locked(&self.activity).access
+    }
+
+    /// When it last completed another [`PROGRESS_BYTES`].
+    pub fn progressed_at(&self) -> Instant {
+        locked(&self.activity).progress.0
+    }
+
+    fn note_moved(&self, bytes: usize) {
+        let progress = &mut locked(&self.activity).progress;
+        progress.1 += bytes;
+        if progress.1 >= PROGRESS_BYTES {
+            *progress = (Instant::now(), 0);
+        }
     }
 
     /// Notes a request that has shown a token.

@@ -20,6 +20,11 @@ use super::{BACKLOG, SEND_BUFFER_BYTES, Tls};
 use crate::config::FileError;
 use crate::start_error::StartError;
 
+/// The kernel holds so much for a remote client, beyond what is in flight. Its own limit is megabytes, and writes
+/// would then be too far apart to show that a slow client is reading.
+#[cfg(target_os = "linux")]
+const UNSENT_BYTES: u32 = 128 << 10;
+
 /// Anybody can begin a TLS handshake, and with RSA one takes most of a millisecond of the API's thread.
 /// So one is accepted in each such gap, after a burst of a second's worth.
 const HANDSHAKE_GAP: Duration = Duration::from_micros(2500);
@@ -94,6 +99,8 @@ impl Door {
                 let keepalive =
                     TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE / 6);
                 SockRef::from(&stream).set_tcp_keepalive(&keepalive).ok();
+                #[cfg(target_os = "linux")]
+                SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES).ok();
                 (tcp(stream), Some(tls.acceptor()))
             }
         })

@@ -1,8 +1,8 @@
 //! The memory that requests' bodies and answers' blocks may hold.
 //!
-//! Each direction has a [`Budget`]. On loopback a block moves in a fraction of a second, so when a
-//! budget is used up, the connections that have held their part for seconds are closed. If there are
-//! none, the node really is busy, and the new request is refused.
+//! Each direction has a [`Budget`]. When one is used up, the transfers that have stopped making progress are
+//! closed. If there are none, the node really is busy, and the new request is refused. Transfers that closed
+//! each other would never end on a slow link.
 //!
 //! A body that has all come waits for the node, and not for its client. A supply queues for the disk
 //! behind such bodies, so it closes none of them. Other requests must not wait for the disk. They close
@@ -32,7 +32,7 @@ const BLOCKS: u64 = 8;
 /// Where blocks are small, it still has room for a few of the longest validator sets.
 const MIN_BYTES: u64 = 32 << 20;
 
-/// Memory that has been held for longer may be taken back. It is the time in which a block is due.
+/// Memory that has been held for longer with no progress may be taken back. It is the time in which a block is due.
 const FAIR_HOLD: Duration = Duration::from_secs(2);
 
 /// A body moves to a buffer of its declared length once one part in this many has come. A false
@@ -61,8 +61,16 @@ type Key = u64;
 struct Charge {
     bytes: usize,
     holders: Vec<(Arc<Connection>, Instant)>,
-    /// Its request's turn, if it is a body that has all come.
-    whole: Option<Turn>,
+    turn: Turn,
+    /// True if it is a body that has all come.
+    is_whole: bool,
+}
+
+impl Charge {
+    fn has_stalled(&self) -> bool {
+        let mut last_moves = self.holders.iter().map(|(it, since)| it.progressed_at().max(*since));
+        last_moves.all(|at| at.elapsed() > FAIR_HOLD)
+    }
 }
 
 /// One connection's use of one buffer, until this is dropped.
@@ -75,8 +83,9 @@ pub struct Hold {
 }
 
 /// Whether a request may take the memory of bodies that wait for the node.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Turn {
+    #[default]
     First,
     Last,
 }
@@ -89,7 +98,8 @@ impl Budget {
 
     fn hold(self: &Arc<Self>, key: Key, connection: Arc<Connection>, turn: Turn) -> Hold {
         let since = Instant::now();
-        locked(&self.buffers).entry(key).or_default().holders.push((connection.clone(), since));
+        let new = Charge { turn, ..Charge::default() };
+        locked(&self.buffers).entry(key).or_insert(new).holders.push((connection.clone(), since));
         Hold { budget: self.clone(), key, connection, since, turn }
     }
 
@@ -213,9 +223,7 @@ fn cut_short() -> Failure {
 
 impl Hold {
     fn whole(self) -> Self {
-        locked(&self.budget.buffers)
-            .entry(self.key)
-            .and_modify(|charge| charge.whole = Some(self.turn));
+        locked(&self.budget.buffers).entry(self.key).and_modify(|charge| charge.is_whole = true);
         self
     }
 
@@ -232,17 +240,16 @@ impl Hold {
                 return Ok(());
             }
             shed.count(*reason);
-            let held = |whole: Option<Turn>| {
-                let held = others().filter(move |(_, it)| it.bytes > 0 && it.whole == whole);
+            let held = |is_among: fn(&Charge) -> bool| {
+                let held = others().filter(move |(_, it)| it.bytes > 0 && is_among(it));
                 held.filter_map(|(key, charge)| Some((charge.holders.last()?.1, *key)))
             };
-            let is_stale = |(since, _): &(Instant, Key)| since.elapsed() > FAIR_HOLD;
-            let stalest = |whole| held(whole).min().filter(is_stale);
+            let stalled = held(|it| !it.is_whole && it.has_stalled()).min();
             let (_, key) = match self.turn {
-                Turn::First => stalest(None)
-                    .or_else(|| held(Some(Turn::Last)).max())
-                    .or_else(|| stalest(Some(Turn::First))),
-                Turn::Last => stalest(None),
+                Turn::First => stalled
+                    .or_else(|| held(|it| it.turn == Turn::Last).max())
+                    .or_else(|| held(Charge::has_stalled).min()),
+                Turn::Last => stalled,
             }
             .ok_or_else(Failure::busy)?;
             for (connection, _) in buffers.remove(&key).unwrap_or_default().holders {

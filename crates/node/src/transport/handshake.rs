@@ -179,7 +179,7 @@ impl Transport {
         if was_accepted {
             self.gate.finished(session.origin);
         }
-        session.open(handle, peer, packet_bytes, allowance);
+        session.open(now.time, handle, peer, packet_bytes, allowance);
         self.wire.counters().handshakes += 1;
         match self.is_contested(handle, peer) {
             true => self.hold(now, handle, peer),

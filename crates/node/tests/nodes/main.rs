@@ -8,6 +8,7 @@ mod chain;
 mod common;
 mod damage;
 mod disagreement;
+mod doubted_sets;
 mod followers;
 mod handle;
 #[cfg(feature = "http")]
@@ -20,5 +21,7 @@ mod proposers;
 mod rig;
 mod sequence;
 mod signing;
+#[cfg(feature = "http")]
+mod slow_transfers;
 mod streams;
 mod unread;

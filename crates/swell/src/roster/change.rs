@@ -70,10 +70,11 @@ pub fn run(args: Args) -> Result<()> {
         validators,
         ..last.clone()
     };
-    let has_time =
-        args.notice.is_some() || args.at_slot.or(args.last_slot).or(last.last_slot).is_some();
+    let has_time = args.notice.is_some() || args.at_slot.is_some();
     let deals_afresh = has_time && args.add.is_empty() && args.remove.is_empty();
-    if changed == last && !deals_afresh {
+    // A network halts after an epoch's last slot unless another epoch follows.
+    let moves_the_end = args.last_slot.or(last.last_slot).is_some();
+    if changed == last && !deals_afresh && !moves_the_end {
         println!("Nothing changes, so {} is left as it was.", args.roster.display());
         return Ok(());
     }

@@ -212,3 +212,14 @@ fn a_builder_with_no_stake_holds_several_slots_in_a_row() {
         }
     }
 }
+
+#[test]
+fn an_epoch_that_names_its_last_slot_is_added_and_followed_though_no_stake_changes() {
+    let network = two_validators();
+    let change = "roster change roster.toml --add a/entry.toml --add b/entry.toml";
+    for options in ["--at-slot 500 --last-slot 509", "--last-slot 519", ""] {
+        network.succeeds(&format!("{change} {options}"));
+    }
+    let slots = roster(&network).epochs.into_iter().map(|it| (it.first_slot, it.last_slot));
+    assert!(slots.eq([(0, None), (500, Some(509)), (510, Some(519)), (520, None)]));
+}

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
-use super::Membership;
+use super::{LOOKAHEAD, Membership};
 use crate::config::SHORTEST_SLOT_MS;
-use crate::{IndexSet, PeerId, ProposerError, PublicKey, Slot};
+use crate::{Epoch, IndexSet, PeerId, ProposerError, PublicKey, Slot};
 
 /// The most proposers that are remembered: ten rounds for each of 100 ms heights in ten minutes. Then the
 /// oldest makes way, if its slot is past. Its block is kept, and can be fetched as one of a missed round can.
@@ -88,15 +89,27 @@ impl Membership {
         })
     }
 
+    /// The epoch of `slot`, if its schedule may be asked about that slot. Peers and clients can name any slot,
+    /// and a chain's own code may hang or panic on one that is far off.
+    pub fn schedule_of(&self, slot: Slot) -> Option<&Arc<Epoch>> {
+        self.epoch_of(slot).filter(|epoch| self.may_ask(epoch, slot))
+    }
+
+    fn may_ask(&self, epoch: &Epoch, slot: Slot) -> bool {
+        let last = || self.slot.saturating_add(LOOKAHEAD).max(*self.live_slots().end());
+        epoch.answers_any_slot()
+            || (self.held_from.min(self.oldest_slot())..=last()).contains(&slot)
+    }
+
     /// The keys that may publish in `slot`, as far as they are known.
     pub fn proposers(&self, slot: Slot) -> Vec<PublicKey> {
-        let scheduled = self.epoch_of(slot).map(|epoch| epoch.proposers(slot));
+        let scheduled = self.schedule_of(slot).map(|epoch| epoch.proposers(slot));
         scheduled.into_iter().flatten().chain(self.valid_names(slot)).collect()
     }
 
     /// Whether `key` may publish in `slot`. There is no answer while it may yet be named or scheduled.
     pub fn has_slot(&self, slot: Slot, key: &PublicKey) -> Option<bool> {
-        let epoch = self.epoch_of(slot)?;
+        let epoch = self.schedule_of(slot)?;
         if !epoch.is_told() {
             epoch.schedules(slot, key)
         } else if self.valid_names(slot).any(|named| named == *key) {
@@ -139,7 +152,10 @@ impl Membership {
     /// Whether `key` had `slot` by the schedule of any epoch that began no later. It may have
     /// published before the next epoch was announced.
     pub fn was_proposer(&self, slot: Slot, key: PublicKey) -> bool {
-        let mut begun = self.epochs.iter().filter(|epoch| epoch.first_slot() <= slot);
+        let mut begun = self
+            .epochs
+            .iter()
+            .filter(|epoch| epoch.first_slot() <= slot && self.may_ask(epoch, slot));
         begun.any(|epoch| epoch.schedules(slot, &key) == Some(true))
             || self.told.of(slot).contains(&key)
     }

@@ -265,6 +265,10 @@ impl Epoch {
         self.schedule.is_told()
     }
 
+    pub(crate) fn answers_any_slot(&self) -> bool {
+        self.schedule.answers_any_slot()
+    }
+
     /// Whether `key` has `slot`, as far as the roster shows. Without a schedule, any validator may.
     pub fn may_propose(&self, slot: Slot, key: &PublicKey) -> bool {
         self.schedules(slot, key) == Some(true)
@@ -305,11 +309,13 @@ impl Epoch {
     }
 
     fn listed_keys(&self, slot: Slot) -> impl Iterator<Item = PublicKey> {
-        let count = match self.proposers_per_slot {
-            ProposersPerSlot::Count(count) if !self.ends_before(slot) => count.get().into(),
-            _ => 0,
+        let (positions, count) = match self.proposers_per_slot {
+            ProposersPerSlot::Count(count) if !self.ends_before(slot) => {
+                (self.schedule.proposers(slot, count.get().into()), count.get().into())
+            }
+            _ => (Vec::new(), 0),
         };
-        let positions = self.schedule.proposers(slot, count).into_iter().take(count);
+        let positions = positions.into_iter().take(count);
         positions.filter_map(|position| Some(self.roster.validators().get(position)?.key))
     }
 }

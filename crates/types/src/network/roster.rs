@@ -47,12 +47,26 @@ pub enum BadEntry {
     /// A link rate is missing its unit, or is not a number.
     #[error("it has an impossible rate; give up_mbps and down_mbps in 0.1..1000000")]
     Rate,
+    /// The address or the region has over [`Validator::MAX_LABEL_BYTES`].
+    #[error("its address or region is too long; give {} bytes at most", Validator::MAX_LABEL_BYTES)]
+    TooLong,
 }
 
 impl Validator {
+    /// The longest address or region. It has room for the longest name in the DNS, and a port.
+    pub const MAX_LABEL_BYTES: usize = 260;
+
+    /// True if neither the address nor the region has over [`MAX_LABEL_BYTES`](Self::MAX_LABEL_BYTES).
+    pub fn has_short_labels(&self) -> bool {
+        self.address.iter().chain(&self.region).all(|label| label.len() <= Self::MAX_LABEL_BYTES)
+    }
+
     /// Checks that the key can sign, and that the address can be dialled. A node refuses a new set
     /// with an entry that fails, so a chain should call this when a validator registers.
     pub fn check(&self) -> Result<(), BadEntry> {
+        if !self.has_short_labels() {
+            return Err(BadEntry::TooLong);
+        }
         if let Some(address) = &self.address {
             check_address(address).map_err(|fault| BadEntry::Address(address.clone(), fault))?;
         }

@@ -98,6 +98,12 @@ pub trait Schedule: Debug + Send + Sync {
         false
     }
 
+    /// True if it answers quickly for any slot at all. Otherwise it is asked only about the retained
+    /// slots and the next 10,000, whatever slot a peer or a client names.
+    fn answers_any_slot(&self) -> bool {
+        false
+    }
+
     /// The turns, if they are written out, so that nodes can compare them. Code cannot be compared.
     fn listed(&self) -> &[usize] {
         &[]
@@ -129,6 +135,10 @@ impl StakeWeighted {
 }
 
 impl Schedule for StakeWeighted {
+    fn answers_any_slot(&self) -> bool {
+        true
+    }
+
     fn proposer(&self, slot: Slot) -> Option<usize> {
         self.proposers(slot, 1).pop()
     }
@@ -162,6 +172,10 @@ impl Schedule for StakeWeighted {
 pub struct Listed(pub Vec<usize>);
 
 impl Schedule for Listed {
+    fn answers_any_slot(&self) -> bool {
+        true
+    }
+
     fn proposer(&self, slot: Slot) -> Option<usize> {
         self.proposers(slot, 1).pop()
     }
@@ -187,6 +201,10 @@ pub struct Consecutive<S> {
 }
 
 impl<S: Schedule> Schedule for Consecutive<S> {
+    fn answers_any_slot(&self) -> bool {
+        self.turns.answers_any_slot()
+    }
+
     fn proposer(&self, slot: Slot) -> Option<usize> {
         self.turns.proposer(slot / self.slots)
     }
@@ -209,6 +227,10 @@ impl<S: Schedule> Schedule for Consecutive<S> {
 pub struct Told;
 
 impl Schedule for Told {
+    fn answers_any_slot(&self) -> bool {
+        true
+    }
+
     fn proposer(&self, _: Slot) -> Option<usize> {
         None
     }

@@ -39,7 +39,7 @@ pub use run::{Run, RunDecoder};
 pub type Alias = u16;
 
 /// The wire versions that this build speaks. Each connection uses the highest that both ends do.
-pub const VERSIONS: RangeInclusive<u8> = 3..=3;
+pub const VERSIONS: RangeInclusive<u8> = 4..=4;
 
 /// No packet is longer. The longest chunk and the longest control message both fit.
 pub const MAX_PACKET_BYTES: usize = 16 * 1024;

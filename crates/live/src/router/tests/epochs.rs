@@ -111,3 +111,17 @@ fn an_unfinished_block_lets_go_of_its_epoch_when_that_is_forgotten() {
         assert_eq!(node.swarm().transfers.arriving().count(), 0);
     });
 }
+
+#[test]
+fn a_search_for_a_certificate_ends_with_its_validator_set() {
+    let (mut node, block) = (Scripted::ready(4, SLOT), Sample::new(SLOT, 32));
+    node.add_epoch(SLOT + 1, 4, PROPOSER);
+    let wish = crate::Input::WantCertificate(Box::new(block.header), crate::Threshold::TwoThirds);
+    node.handle(wish);
+    // The process is paused, and a late answer comes before the next housekeeping.
+    node.now += ms(2000);
+    let now = node.now;
+    node.swarm_mut().keep_sets(now, SLOT + 1, None);
+    node.say(PROPOSER, Message::Receipts(block.id(), Default::default()));
+    assert!(!node.swarm().members().has_epoch(0));
+}

@@ -109,7 +109,7 @@ impl Driver {
                 self.sets.check_order(slot, may_be_left_out)?;
                 self.sets.check_overlap(&self.addresses, &set)?;
                 let told = self.store().told().filter(|_| self.is_slot_a_guess()).unwrap_or(0);
-                self.addresses.check_room(now.max(told), &set)?;
+                self.addresses.check_room(self.sets.terms.calendar, now.max(told), &set)?;
             }
         }
         let is_new = !self.sets.sequence.contains_key(&slot);

@@ -38,6 +38,7 @@ impl Socket {
             is_refused: false,
             active_at: Instant::now(),
             blocked_since: None,
+            progress: (Instant::now(), 0),
         });
         let stream = Arc::new(Mutex::new(stream));
         let evicted = watch::Sender::new(false);
@@ -68,7 +69,10 @@ impl AsyncRead for Socket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut *locked(&self.stream)).poll_read(context, buffer)
+        let before = buffer.filled().len();
+        let outcome = Pin::new(&mut *locked(&self.stream)).poll_read(context, buffer);
+        self.connection.note_moved(buffer.filled().len() - before);
+        outcome
     }
 }
 
@@ -91,6 +95,9 @@ impl AsyncWrite for Socket {
             socket2::SockRef::from(&*locked(&self.stream)).set_send_buffer_size(bytes).ok();
         }
         let outcome = Pin::new(&mut *locked(&self.stream)).poll_write_vectored(context, slices);
+        if let Poll::Ready(Ok(bytes)) = outcome {
+            self.connection.note_moved(bytes);
+        }
         self.connection.note_write(outcome)
     }
 

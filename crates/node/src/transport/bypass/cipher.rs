@@ -2,6 +2,9 @@
 //!
 //! The header is the nonce, so it cannot be changed on the way. Its first two bits are zero, which no QUIC packet's
 //! are (RFC 9443). Each direction has a secret of its own, and numbers its datagrams from zero.
+//!
+//! The nonce also has the sender's count of seconds, and a receiver drops a datagram that is over [`MAX_AGE_S`] old.
+//! A piece that came minutes late could be checked against a later block, and get its honest sender banned.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -19,6 +22,11 @@ const WINDOW_WORDS: usize = 128;
 
 const ASKS: u8 = 0x20;
 
+/// No useful datagram is this late. The two ends' handshakes may also have ended some seconds apart.
+const MAX_AGE_S: i8 = 8;
+/// The estimate of the sender's clock is corrected by a second in so many. Real clocks drift apart half as fast at most.
+const SLEW_S: u32 = 1000;
+
 pub type Secret = [u8; 32];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,23 +35,25 @@ pub struct Header {
     pub asks: bool,
     /// How many bytes follow the frame, so that the fragments of a packet have one length. It is below 32.
     pub padding: u8,
-    /// It has 56 bits.
+    /// The low byte of the seconds since the sender's handshake.
+    pub second: u8,
+    /// It has 48 bits, which last for years at any rate.
     pub number: u64,
 }
 
 impl Header {
     /// The header of a datagram, if that is a sealed one.
     pub fn of(datagram: &[u8]) -> Option<Self> {
-        let header @ [flags @ ..0x40, ..] = *datagram.first_chunk::<HEADER_BYTES>()? else {
+        let header @ [flags @ ..0x40, second, ..] = *datagram.first_chunk::<HEADER_BYTES>()? else {
             return None;
         };
-        let number = u64::from_be_bytes(header) & u64::MAX >> 8;
-        Some(Self { asks: flags & ASKS != 0, padding: flags & !ASKS, number })
+        let number = u64::from_be_bytes(header) & u64::MAX >> 16;
+        Some(Self { asks: flags & ASKS != 0, padding: flags & !ASKS, second, number })
     }
 
     pub fn to_bytes(self) -> [u8; HEADER_BYTES] {
         let flags = if self.asks { ASKS | self.padding } else { self.padding };
-        (u64::from(flags) << 56 | self.number).to_be_bytes()
+        (u64::from(flags) << 56 | u64::from(self.second) << 48 | self.number).to_be_bytes()
     }
 }
 
@@ -64,26 +74,28 @@ impl Key {
         number / ERA_DATAGRAMS == self.era
     }
 
-    /// Seals a datagram that has its header, and room for its tag.
-    pub fn seal(&self, datagram: &mut [u8]) {
+    /// Seals a datagram that has its header, and room for its tag, in this `second` of the connection.
+    pub fn seal(&self, datagram: &mut [u8], second: u32) {
         let (header, rest) = datagram.split_at_mut(HEADER_BYTES);
         let (text, place) = rest.split_at_mut(rest.len() - TAG_BYTES);
-        let tag = self.aead.seal_in_place_separate_tag(nonce(header), Aad::empty(), text);
+        let tag = self.aead.seal_in_place_separate_tag(nonce(second, header), Aad::empty(), text);
         place.copy_from_slice(tag.expect("a datagram is not too long to seal").as_ref());
     }
 
-    /// Decrypts a datagram where it lies, and gives the place of its frame if it is genuine.
-    pub fn open(&self, datagram: &mut [u8]) -> Option<Range<usize>> {
+    /// Decrypts a datagram where it lies, and gives the place of its frame if it is genuine and was sealed in this `second`.
+    pub fn open(&self, datagram: &mut [u8], second: u32) -> Option<Range<usize>> {
         let padding = Header::of(datagram)?.padding;
         let (header, rest) = datagram.split_at_mut(HEADER_BYTES);
-        let text = self.aead.open_in_place(nonce(header), Aad::empty(), rest).ok()?;
+        let text = self.aead.open_in_place(nonce(second, header), Aad::empty(), rest).ok()?;
         Some(HEADER_BYTES..HEADER_BYTES + text.len().checked_sub(padding.into())?)
     }
 }
 
-fn nonce(header: &[u8]) -> Nonce {
+fn nonce(second: u32, header: &[u8]) -> Nonce {
     let mut nonce = [0; ring::aead::NONCE_LEN];
-    nonce[ring::aead::NONCE_LEN - HEADER_BYTES..].copy_from_slice(header);
+    let (time, rest) = nonce.split_at_mut(ring::aead::NONCE_LEN - HEADER_BYTES);
+    time.copy_from_slice(&second.to_be_bytes());
+    rest.copy_from_slice(header);
     Nonce::assume_unique_for_key(nonce)
 }
 
@@ -109,6 +121,42 @@ impl SendKeys {
     }
 }
 
+/// A receiver's estimate of the sender's count of seconds.
+#[derive(Clone, Copy, Default)]
+pub struct SendersClock {
+    /// The receiver's own count, and how far the sender's is ahead of that.
+    own: u32,
+    lead: i32,
+    corrected_at: u32,
+    /// The latest second of the datagrams that have come since `own` last changed.
+    newest: Option<u32>,
+}
+
+impl SendersClock {
+    fn now(&self) -> u32 {
+        self.own.saturating_add_signed(self.lead)
+    }
+
+    /// The second in which a datagram was sealed, if it is fresh. A far older one gets a wrong second, and does not open.
+    pub fn second_of(&self, header: Header) -> Option<u32> {
+        let ahead = header.second.wrapping_sub(self.now() as u8) as i8;
+        self.now().checked_add_signed(ahead.into()).filter(|_| ahead >= -MAX_AGE_S)
+    }
+
+    pub fn on_accepted(&mut self, second: u32) {
+        self.newest = self.newest.max(Some(second));
+    }
+
+    /// The receiver's own count has changed.
+    pub fn advance(&mut self, own: u32) {
+        if let Some(newest) = self.newest.take().filter(|_| own >= self.corrected_at + SLEW_S) {
+            self.lead += newest.cmp(&self.now()) as i32;
+            self.corrected_at = own;
+        }
+        self.own = own;
+    }
+}
+
 /// Takes each number once, by a sliding window (RFC 6479).
 pub struct ReceiveKeys {
     secret: Secret,
@@ -119,11 +167,13 @@ pub struct ReceiveKeys {
     keys: [Option<Arc<Key>>; 3],
     /// It is empty until the first datagram.
     window: Vec<u64>,
+    pub clock: SendersClock,
 }
 
 impl ReceiveKeys {
     pub fn new(secret: Secret) -> Self {
-        Self { secret, end: 0, accepted: 0, keys: Default::default(), window: Vec::new() }
+        let (keys, window, clock) = Default::default();
+        Self { secret, end: 0, accepted: 0, keys, window, clock }
     }
 
     /// The key for a number, unless that is so far off that the datagram is a forgery or a replay.
@@ -169,15 +219,15 @@ mod tests {
 
     fn seal(keys: &mut SendKeys, frame: &[u8]) -> Vec<u8> {
         let (numbers, key) = keys.reserve(1);
-        let header = Header { asks: true, padding: 2, number: numbers.start };
+        let header = Header { asks: true, padding: 2, second: 0, number: numbers.start };
         let mut datagram = [&header.to_bytes()[..], frame, &[0; 2 + TAG_BYTES]].concat();
-        key.seal(&mut datagram);
+        key.seal(&mut datagram, 0);
         datagram
     }
 
     fn open(keys: &mut ReceiveKeys, mut datagram: Vec<u8>) -> Option<Vec<u8>> {
         let number = Header::of(&datagram)?.number;
-        let frame = keys.key_for(number)?.open(&mut datagram)?;
+        let frame = keys.key_for(number)?.open(&mut datagram, 0)?;
         keys.accept(number).then(|| datagram[frame].to_vec())
     }
 
@@ -204,9 +254,24 @@ mod tests {
             let late = seal(&mut sender, b"late");
             let (numbers, key) = sender.reserve(20);
             assert!(key.era == era && numbers.into_iter().all(|number| key.covers(number)));
-            assert!(key.open(&mut late.clone()).is_none());
+            assert!(key.open(&mut late.clone(), 0).is_none());
             assert!(open(&mut receiver, seal(&mut sender, b"new")).is_some());
             assert!(open(&mut receiver, late).is_some());
+        }
+    }
+
+    #[test]
+    fn the_estimate_follows_a_clock_that_drifts_for_a_week() {
+        for parts_per_million in [-500i64, 500] {
+            let mut clock = SendersClock::default();
+            for own in 0..7 * 86_400 {
+                clock.advance(own);
+                let drift = i64::from(own) * parts_per_million / 1_000_000;
+                let second = own.saturating_add_signed(drift as i32);
+                let header = Header { asks: false, padding: 0, second: second as u8, number: 0 };
+                assert_eq!(clock.second_of(header), Some(second));
+                clock.on_accepted(second);
+            }
         }
     }
 

@@ -67,6 +67,9 @@ pub enum Way {
 pub struct Bypass {
     state: State,
     trial_gap: Duration,
+    /// When the handshake ended, and the seconds since then that the opener knows of.
+    began_at: Time,
+    second: u32,
     keys: SendKeys,
     pub outbox: Arc<Outbox>,
     pub opener: Arc<Opener>,
@@ -81,7 +84,7 @@ pub struct Bypass {
 
 impl Bypass {
     /// The bypass of a connection whose handshake has finished.
-    pub fn of(handle: ConnectionHandle, connection: &Connection) -> Option<Box<Self>> {
+    pub fn of(now: Time, handle: ConnectionHandle, connection: &Connection) -> Option<Box<Self>> {
         let mut secrets = [Secret::default(); 2];
         let tls = connection.crypto_session();
         tls.export_keying_material(secrets.as_flattened_mut(), b"EXPORTER-swell-bypass", b"")
@@ -94,6 +97,8 @@ impl Bypass {
         Some(Box::new(Self {
             state: State::Closed { trial_at: Time::ZERO },
             trial_gap: TRIAL_GAPS[0],
+            began_at: now,
+            second: 0,
             keys: SendKeys::new(own),
             outbox: Arc::default(),
             opener: Arc::new(Opener::new(handle, peers)),
@@ -102,6 +107,15 @@ impl Bypass {
             counts: [0; 2],
             refused_at: None,
         }))
+    }
+
+    /// Tells the opener the time, and gives the seconds since the handshake.
+    pub fn advance(&mut self, now: Time) -> u32 {
+        let second = (now - self.began_at).as_secs() as u32;
+        if std::mem::replace(&mut self.second, second) != second {
+            self.opener.advance(second);
+        }
+        second
     }
 
     /// Chooses the way for so many packets. None may overtake a batch that a helper has yet to send.
@@ -141,7 +155,8 @@ impl Bypass {
             State::Confirmed { .. } => usize::MAX,
             State::Asking { bytes, .. } => bytes,
         };
-        Batch::new(&self.outbox, &mut self.keys, route, packets, frame_bytes, asking_bytes)
+        let second = self.advance(now);
+        Batch::new(&self.outbox, &mut self.keys, second, route, packets, frame_bytes, asking_bytes)
     }
 
     /// The path has changed or failed, and must be tried again. That is at once, unless it has failed lately.

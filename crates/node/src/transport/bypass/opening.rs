@@ -4,7 +4,6 @@
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
-use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use bytes::{Bytes, BytesMut};
@@ -49,6 +48,11 @@ pub struct Opener {
 impl Opener {
     pub(super) fn new(handle: ConnectionHandle, secret: Secret) -> Self {
         Self { handle, keys: Mutex::new(ReceiveKeys::new(secret)) }
+    }
+
+    /// This node's count of the connection's seconds has changed.
+    pub(super) fn advance(&self, second: u32) {
+        lock(&self.keys).clock.advance(second);
     }
 
     pub(super) fn counts(&self) -> [u64; 2] {
@@ -104,19 +108,19 @@ fn open_sealed(
     let Some(opener) = (count > 0).then(|| lock(&openers.0).get(&remote).cloned()).flatten() else {
         return arrivals.extend((0..count).map(|_| Arrival::Stray));
     };
-    let mut key = None::<Arc<Key>>;
-    let mut decrypt = |number, datagram: &mut [u8]| -> Option<Range<usize>> {
-        if !key.as_ref().is_some_and(|key| key.covers(number)) {
-            key = lock(&opener.keys).key_for(number);
-        }
-        key.as_ref()?.open(datagram)
-    };
+    let (mut key, clock) = (None::<Arc<Key>>, lock(&opener.keys).clock);
     let mut genuine = Vec::from_iter(datagrams.into_iter().filter_map(|(header, datagram)| {
-        let frame = decrypt(header.number, datagram)?;
+        if !key.as_ref().is_some_and(|key| key.covers(header.number)) {
+            key = lock(&opener.keys).key_for(header.number);
+        }
+        let frame = key.as_ref()?.open(datagram, clock.second_of(header)?)?;
         Some((header, &datagram[frame]))
     }));
     let mut keys = lock(&opener.keys);
     genuine.retain(|(header, _)| keys.accept(header.number));
+    if let Some(second) = genuine.last().and_then(|&(header, _)| clock.second_of(header)) {
+        keys.clock.on_accepted(second);
+    }
     drop(keys);
     genuine.sort_by_key(|(header, _)| header.number);
 

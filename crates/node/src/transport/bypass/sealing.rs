@@ -39,6 +39,8 @@ pub struct Batch {
     packets: Vec<Packet>,
     route: Route,
     first_number: u64,
+    /// The seconds since the handshake.
+    second: u32,
     /// True if packets may overtake each other, which on a slow path would look like loss.
     pub may_reorder: bool,
     key: Arc<Key>,
@@ -67,6 +69,7 @@ impl Batch {
     pub(super) fn new(
         outbox: &Arc<Outbox>,
         keys: &mut SendKeys,
+        second: u32,
         route: Route,
         mut packets: Vec<Packet>,
         frame_bytes: usize,
@@ -92,6 +95,7 @@ impl Batch {
             packets,
             route,
             first_number: numbers.start,
+            second,
             may_reorder: false,
             key,
             frame_bytes,
@@ -139,7 +143,8 @@ impl Batch {
             if let Some((Packet { piece: Some(next), .. }, ..)) = plan.peek() {
                 prefetch(&next.bytes);
             }
-            let header = Header { asks: packet_bytes >= self.asking_bytes, padding: 0, number };
+            let asks = packet_bytes >= self.asking_bytes;
+            let header = Header { asks, padding: 0, second: self.second as u8, number };
             let (count, each) = frames(packet_bytes, self.frame_bytes);
             if count == 1 {
                 writer.write(header, each, |buffer| packet.encode(buffer));
@@ -182,7 +187,7 @@ impl Writer<'_> {
         buffer.extend_from_slice(&header.to_bytes());
         frame(buffer);
         buffer.resize(end, 0);
-        self.batch.key.seal(&mut buffer[end - datagram_bytes..]);
+        self.batch.key.seal(&mut buffer[end - datagram_bytes..], self.batch.second);
         if datagram_bytes < self.segment_bytes
             || end >= self.wire.burst_datagrams() * datagram_bytes
         {

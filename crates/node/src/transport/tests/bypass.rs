@@ -245,3 +245,26 @@ fn nothing_overtakes_the_packets_that_a_helper_has_yet_to_send() {
         assert!(expected.chain(closes.then_some(Heard::Disconnected(0))).eq(network.take_heard(1)));
     }
 }
+
+#[test]
+fn a_sealed_datagram_is_taken_a_few_seconds_late_and_never_much_later() {
+    // A datagram's header has the low byte of a count of seconds.
+    for (seconds, is_taken) in [(3, true), (12, false), (200, false), (256, false)] {
+        let mut network = confirmed_pair(false);
+        let (packets, first) = (burst(20, CHUNK_BYTES), address(0, false));
+        let held = send(&mut network, &packets, false);
+        network.lose_flying();
+        network.run(ms(1000 * seconds));
+        // This goes through QUIC, and could give an alias another meaning.
+        send(&mut network, &packets[..1], false);
+        network.run(ms(100));
+        assert_eq!(network.take_heard(1).len(), 1);
+        held.into_iter().for_each(|datagram| network.inject(first, 1, datagram));
+        network.run(ms(100));
+        let expected = if is_taken { heard(0, &packets) } else { Vec::new() };
+        assert!(network.take_heard(1) == expected, "after {seconds} s");
+        assert_eq!(send(&mut network, &packets, false).len(), 20);
+        network.run(ms(100));
+        assert!(network.take_heard(1) == heard(0, &packets), "fresh ones, after {seconds} s");
+    }
+}

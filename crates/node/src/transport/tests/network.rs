@@ -275,6 +275,11 @@ impl Network {
         theirs.map(|(.., bytes)| bytes.clone()).collect()
     }
 
+    /// Loses every datagram that is on its way.
+    pub fn lose_flying(&self) {
+        self.conditions().flying.clear();
+    }
+
     /// The datagrams that have reached an address where no node runs.
     pub fn take_arrived(&mut self, address: SocketAddr) -> Vec<Vec<u8>> {
         self.arrived.remove(&address).unwrap_or_default()

@@ -1,0 +1,114 @@
+//! A node judges by a validator set only if it knows that the set is its slot's.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use swell_node::*;
+
+use crate::common::{Cluster, PATIENCE, advance, block, key, ready};
+
+/// The cluster's validators, of which one has every turn.
+fn led_by(cluster: &Cluster, first_slot: Slot, proposer: usize) -> ValidatorSet {
+    Cluster::set(first_slot, &cluster.validators).taking(Turns::Listed(vec![proposer]))
+}
+
+async fn give(nodes: &[Node], set: &ValidatorSet) {
+    for node in nodes {
+        node.set_validators(set.clone()).await.unwrap();
+    }
+}
+
+/// Validator 0 has every turn. It notes the furthest slot that it is asked about.
+#[derive(Debug, Default)]
+struct Watched(AtomicU64);
+
+impl Schedule for Watched {
+    fn proposer(&self, slot: Slot) -> Option<usize> {
+        self.0.fetch_max(slot, Relaxed);
+        Some(0)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_peer_or_client_has_a_computed_schedule_asked_about_a_far_slot() {
+    const FAR: Slot = 1 << 50;
+    let cluster = Cluster::new(2);
+    let schedules = [0, 1].map(|_| Arc::new(Watched::default()));
+    let nodes = [0, 1].map(|index| {
+        let turns = Turns::Computed(schedules[index].clone());
+        let set = led_by(&cluster, 0, 0).taking(turns).ending_with(2 * FAR);
+        cluster.builder_in(index, set).start().unwrap()
+    });
+    ready(&nodes).await;
+    nodes[0].advance_slot(FAR).await.unwrap();
+    let commitment = swell_codec::encode(block(1, 5000)).unwrap().commitment();
+    nodes[0].publish(FAR, block(1, 5000)).await.ok();
+    nodes[1].get(commitment.root(), Duration::from_secs(2)).await.ok();
+    nodes[1].slot_blocks(FAR).await.ok();
+    let header = Header::sign(&swell_protocol::ChainId::named("test"), &key(0), FAR, commitment);
+    let certificate = AnyCertificate::Receipts(Certificate::new(header, Vec::new()).into());
+    assert!(nodes[1].verify_certificate(certificate).await.is_err());
+    assert!(schedules[1].0.load(Relaxed) <= 10_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stored_certificate_that_a_late_set_has_made_void_is_not_given() {
+    let cluster = Cluster::new(4);
+    let nodes = cluster.start().await;
+    advance(&nodes, 4).await;
+    let mut events = nodes[0].events();
+    let root = nodes[0].publish(4, block(1, 5000)).await.unwrap().root();
+    crate::common::next_named(&mut events, "dispersed").await;
+    let first = nodes[0].certificate(root, Threshold::OneThird, PATIENCE).await.unwrap();
+    let AnyCertificate::Receipts(first) = first else { panic!("the set has no BLS keys") };
+    // One signer leaves, and the other has over a third of the stake.
+    let mut validators = cluster.validators.clone();
+    validators.retain(|it| it.key != first.receipts[0].signer);
+    validators.iter_mut().find(|it| it.key == first.receipts[1].signer).unwrap().stake = 2;
+    give(&nodes, &Cluster::set(4, &validators).taking(Turns::Listed(vec![0]))).await;
+    let second = nodes[0].certificate(root, Threshold::OneThird, PATIENCE).await.unwrap();
+    let epoch = Cluster::set(4, &validators).taking(Turns::Listed(vec![0])).into_epoch(None);
+    second.verify(&swell_protocol::ChainId::named("test"), &epoch).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_chain_with_a_set_in_every_slot_is_never_refused_the_next() {
+    for retained_slots in [None, Some(600)] {
+        let cluster = Cluster::new(1);
+        let set = |slot| led_by(&cluster, slot, 0).ending_with(slot);
+        let builder = cluster.builder_in(0, set(0));
+        let builder = retained_slots.into_iter().fold(builder, Builder::retained_slots);
+        let nodes = [builder.start().unwrap()];
+        advance(&nodes, 0).await;
+        ready(&nodes).await;
+        let mut events = nodes[0].events();
+        nodes[0].publish(0, block(1, 5000)).await.unwrap();
+        crate::common::next_named(&mut events, "custody").await;
+        for slot in 1..700 {
+            give(&nodes, &set(slot)).await;
+            advance(&nodes, slot).await;
+        }
+        assert!(nodes[0].status().await.unwrap().roster.epochs.len() < 650);
+    }
+}
+
+#[tokio::test]
+async fn every_entry_that_passes_its_check_is_taken_in_a_set() {
+    let cluster = Cluster::new(2);
+    let (node, own) = (cluster.builder(0).start().unwrap(), &cluster.validators[0]);
+    let mut passed = 0;
+    for bytes in 255..265 {
+        let (text, plain) = (|it: &str| Some(it.to_owned()), cluster.validators[1].clone());
+        for entry in [
+            Validator { region: text(&"r".repeat(bytes)), ..plain.clone() },
+            Validator { address: text(&format!("127.0.0.1:{:0>1$}", 9, bytes - 10)), ..plain },
+        ] {
+            if entry.check().is_ok() {
+                passed += 1;
+                node.set_validators(Cluster::set(passed, &[own.clone(), entry])).await.unwrap();
+            }
+        }
+    }
+    assert_eq!(passed, 12);
+}
