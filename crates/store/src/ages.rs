@@ -1,10 +1,13 @@
 //! Lower bounds on the ages of claims, in the node's own running time.
 //!
 //! Each *run* (one process) starts a clock of its own, and stamps the claims that it saves with that clock.
-//! Later runs keep all earlier clocks going. A claim's age is its clock's reading minus its stamp.
+//! A claim's age is its clock's last reading minus its stamp, plus all the running time of later runs.
+//!
+//! An age counts from the claim's sync, and a stamp is taken before that. So a reading leaves out the longest wait
+//! for a sync, and no stamp ever stands in for a reading.
 //!
 //! The readings are in one frame, which is overwritten in place and never synced. A reading that is
-//! old or lost is too small, so the claims seem younger and are kept for longer.
+//! old, lost or unread is too small, so the claims seem younger and are kept for longer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -17,11 +20,11 @@ use swell_protocol::wire::{Field, List, Malformed, Sink};
 use crate::disk::Disk;
 use crate::frame::{Note, Seal};
 
-pub(crate) const NOTE: Note = Note { name: "ages", label: "ages.4" };
+pub(crate) const NOTE: Note = Note { name: "ages", label: "ages.4", copies: 1 };
 /// The most clocks that the file holds.
 const MAX_CLOCKS: usize = 8192;
 
-type Readings = List<Stamp, MAX_CLOCKS>;
+type Readings = List<Stamp, { 2 * MAX_CLOCKS }>;
 
 /// A reading of one run's clock.
 #[derive(Clone, Copy, Debug)]
@@ -41,59 +44,88 @@ impl Field for Stamp {
     }
 }
 
+/// Lower bounds on two parts of the running time since a run began.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Clock {
+    /// Until it ended, less its longest wait for a sync.
+    pub reading: Duration,
+    /// Since it ended.
+    pub since: Duration,
+}
+
+pub(crate) type Clocks = BTreeMap<u64, Clock>;
+
 /// The clocks, in memory.
 pub(crate) struct Ages {
-    run: u64,
-    clocks: BTreeMap<u64, Duration>,
+    now: Stamp,
+    earlier: Clocks,
     ticked_at: Option<Time>,
-    /// The longest time from a stamp of this run to the end of its sync. An age counts from the sync.
+    /// The longest time from a stamp of this run to the end of its sync.
     longest_save: Duration,
 }
 
 impl Ages {
     pub fn new(run: u64) -> Self {
-        let clocks = [(run, Duration::ZERO)].into();
-        Self { run, clocks, ticked_at: None, longest_save: Duration::ZERO }
+        let now = Stamp { run, time: Duration::ZERO };
+        Self { now, earlier: Clocks::new(), ticked_at: None, longest_save: Duration::ZERO }
     }
 
     /// Advances every clock, and reads this run's.
     pub fn tick(&mut self, now: Time) -> Stamp {
         let passed = self.ticked_at.replace(now).map_or(Duration::ZERO, |before| now - before);
-        self.clocks.values_mut().for_each(|clock| *clock += passed);
-        Stamp { run: self.run, time: self.clocks[&self.run] }
+        self.earlier.values_mut().for_each(|clock| clock.since += passed);
+        self.now.time += passed;
+        self.now
     }
 
-    pub fn on_synced(&mut self, stamp: Stamp) {
-        self.longest_save = self.longest_save.max(self.clocks[&self.run] - stamp.time);
+    /// A save with this stamp has waited for its sync until now, at least.
+    pub fn on_wait(&mut self, stamp: Stamp) {
+        self.longest_save = self.longest_save.max(self.now.time - stamp.time);
     }
 
-    /// Takes note that a clock has reached this stamp, and gives the least time that has passed since.
-    pub fn observe(&mut self, stamp: Stamp) -> Duration {
-        let clock = self.clocks.entry(stamp.run).or_default();
-        *clock = stamp.time.max(*clock);
-        self.reading(stamp.run).saturating_sub(stamp.time)
+    /// Takes the clocks that a file has.
+    pub fn merge(&mut self, found: Clocks) {
+        for (run, Clock { reading, since }) in found {
+            let known = self.earlier.entry(run).or_default();
+            *known = Clock { reading: reading.max(known.reading), since: since.max(known.since) };
+        }
     }
 
-    fn reading(&self, run: u64) -> Duration {
-        let lag = if run == self.run { self.longest_save } else { Duration::ZERO };
-        self.clocks[&run].saturating_sub(lag)
+    /// The least time that has passed since a claim with this stamp was synced.
+    pub fn age(&mut self, stamp: Stamp) -> Duration {
+        let clock = match stamp.run == self.now.run {
+            true => self.own(),
+            false => *self.earlier.entry(stamp.run).or_default(),
+        };
+        clock.reading.saturating_sub(stamp.time) + clock.since
+    }
+
+    fn own(&self) -> Clock {
+        Clock { reading: self.now.time - self.longest_save, since: Duration::ZERO }
     }
 
     /// Forgets the clocks of all earlier runs but these.
     pub fn retain(&mut self, runs: &BTreeSet<u64>) {
-        self.clocks.retain(|run, _| *run == self.run || runs.contains(run));
+        self.earlier.retain(|run, _| runs.contains(run));
     }
 
-    pub fn readings(&self) -> Vec<Stamp> {
-        self.clocks.keys().map(|&run| Stamp { run, time: self.reading(run) }).collect()
+    pub fn clocks(&self) -> Clocks {
+        self.earlier.clone().into_iter().chain([(self.now.run, self.own())]).collect()
     }
 }
 
-pub(crate) fn read(disk: &dyn Disk, seal: &Seal) -> Vec<Stamp> {
-    NOTE.read::<Readings>(disk, seal).map(|readings| readings.0).unwrap_or_default()
+/// The file lists each run's reading, and then the time since that run. Format 4 has only the first.
+pub(crate) fn read(disk: &dyn Disk, seal: &Seal) -> io::Result<Clocks> {
+    let mut clocks = Clocks::new();
+    for Stamp { run, time } in NOTE.read::<Readings>(disk, seal)?.into_iter().flat_map(|it| it.0) {
+        let first = Clock { reading: time, since: Duration::ZERO };
+        clocks.entry(run).and_modify(|clock| clock.since = time).or_insert(first);
+    }
+    Ok(clocks)
 }
 
-pub(crate) fn write(disk: &dyn Disk, seal: &Seal, mut readings: Vec<Stamp>) -> io::Result<()> {
-    readings.truncate(MAX_CLOCKS);
-    NOTE.write::<Readings>(disk, seal, &List(readings))
+pub(crate) fn write(disk: &dyn Disk, seal: &Seal, clocks: Clocks) -> io::Result<()> {
+    let both = |(run, it): (u64, Clock)| [it.reading, it.since].map(|time| Stamp { run, time });
+    let readings = clocks.into_iter().take(MAX_CLOCKS).flat_map(both);
+    NOTE.write::<Readings>(disk, seal, &List(readings.collect()))
 }

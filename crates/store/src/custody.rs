@@ -1,14 +1,14 @@
 //! The chunks that this node has promised to keep: a log of [`Batch`]es, cut into segments.
 //!
 //! All saves that wait are appended together, and share one `fdatasync`. No batch is changed afterwards, and
-//! the index is rebuilt from the manifests at each start. A segment is appended to only by the process that made
+//! the index is rebuilt from the manifests at each start. A segment is appended to only once this process has synced
 //! it, and only until its first error. So nothing acknowledged depends on a sync that has failed.
 //!
 //! The writer's lock is held across a sync. The index's lock is never held across any I/O, so
 //! readers do not wait for the writer.
 //!
-//! Segments stay open, and a full one is used further if no new one can be made. So custody goes on
-//! when the process has run out of descriptors.
+//! Segments stay open, and a full one or an earlier process's is used further if no new one can be made.
+//! So custody goes on when the process has run out of descriptors.
 
 mod compaction;
 mod files;
@@ -68,6 +68,8 @@ struct Tail {
     bytes: u64,
     /// The first slot and the first time that its saves have had.
     first: Position,
+    /// True if an earlier process made it.
+    is_borrowed: bool,
 }
 
 /// Where a save lies in slots and in running time, as far as that is known.
@@ -91,7 +93,7 @@ impl Tail {
             }
             (None, None) => true,
         };
-        is_near && self.bytes < SEGMENT_BYTES
+        is_near && self.bytes < SEGMENT_BYTES && !self.is_borrowed
     }
 }
 
@@ -112,12 +114,14 @@ impl Custody {
         locked(&self.index)
     }
 
-    /// Leaves out the chunks that are synced already and still read back intact, and any of another root.
-    pub fn lacking(&self, root: Root, chunks: ToSave) -> ToSave {
+    /// Leaves out the chunks that are synced already and still read back intact, those that the same append
+    /// has `added`, and any of another root.
+    pub fn lacking(&self, root: Root, chunks: ToSave, added: &IndexSet) -> ToSave {
         let held = chunks.indexes().intersection(&self.index().chunks(root, Part::sound));
         let read = self.read(root, held).unwrap_or_default();
         let intact = IndexSet::from_iter(read.iter().map(Chunk::index));
-        let held = intact.intersection(&self.index().chunks(root, Part::sound));
+        let mut held = intact.intersection(&self.index().chunks(root, Part::sound));
+        held.add_all(added);
         match chunks {
             ToSave::Pieces(pieces) => {
                 let lacks = |it: &Chunk| it.proof().root() == root && !held.contains(it.index());
@@ -135,17 +139,25 @@ impl Custody {
         let mut writer = locked(&self.writer);
         let mut tail = match writer.tail.take() {
             Some(tail) if tail.has_room(at, &self.options) => tail,
-            full => self.start_segment(&mut writer).or_else(|error| full.ok_or(error))?,
+            full => self
+                .start_segment(&mut writer)
+                .or_else(|error| full.or_else(|| self.borrow_segment(&error)).ok_or(error))?,
         };
         let (name, mut end) = (segment_name(tail.number), tail.bytes);
         self.index().segments.on_append(tail.number);
         let write = |Addition { commitment, claims, chunks }| {
-            let (start, synced_bytes) = (end, tail.bytes);
-            let manifest =
-                Manifest { start, synced_bytes, commitment, chunks: chunks.indexes(), claims };
+            let manifest = Manifest {
+                start: end,
+                // An earlier process's last batches may be torn, and must be checked at each start.
+                synced_bytes: if tail.is_borrowed { 0 } else { tail.bytes },
+                claims_from: self.index().claims_from(commitment.root(), tail.number),
+                commitment,
+                chunks: chunks.indexes(),
+                claims,
+            };
             let batch = Batch::write(&self.seal, &*tail.file, &name, &manifest, &chunks)?;
             end = batch.end();
-            Ok((Part::new(tail.number, batch, Origin::Saved), manifest.claims))
+            Ok((Part::new(tail.number, batch, Origin::Saved), manifest))
         };
         let written: io::Result<Vec<_>> = additions.into_iter().map(write).collect();
         let synced = written.and_then(|batches| tail.file.sync().map(|()| batches));
@@ -154,7 +166,7 @@ impl Custody {
         if tail.bytes == 0 {
             index.segments.add(tail.number, &tail.file);
         }
-        batches.into_iter().for_each(|(part, claims)| index.add(part, claims));
+        batches.into_iter().for_each(|(part, manifest)| index.add(part, manifest));
         tail.bytes = end;
         tail.first =
             Position { slot: tail.first.slot.or(at.slot), time: tail.first.time.or(at.time) };

@@ -3,11 +3,14 @@
 //! correct on a real disk.
 
 use std::fmt::Debug;
-use std::fs::{self, OpenOptions};
-use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex, Weak};
+use std::{fs, io};
+
+use rustix::fd::{AsFd, BorrowedFd};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, openat, unlinkat};
+use rustix::io::Errno;
 
 use crate::mutex::locked;
 use crate::volume::Volume;
@@ -95,14 +98,17 @@ pub struct Directory {
     path: PathBuf,
     /// Where it was when it was last locked.
     volume: Mutex<Option<Volume>>,
+    /// The directory that is locked, for as long as it is.
+    held: Mutex<Weak<fs::File>>,
 }
 
 impl Directory {
-    /// The directory at `path`, which is made if it is missing.
+    /// The directory at `path`, which is made if it is missing. If the disk is full or fails, that is left
+    /// to [`lock`](Disk::lock).
     pub fn new(path: impl Into<PathBuf>) -> io::Result<Self> {
         let path = std::path::absolute(path.into())?;
-        make_directory(&path)?;
-        Ok(Self { path, volume: Mutex::default() })
+        make_directory(&path).or_else(|it| if is_disks_fault(&it) { Ok(()) } else { Err(it) })?;
+        Ok(Self { path, volume: Mutex::default(), held: Mutex::default() })
     }
 
     /// Its path, unless that now leads beneath a mount point.
@@ -111,31 +117,34 @@ impl Directory {
         volume.map_or(Ok(()), |volume| volume.expect(&self.path)).map(|()| &*self.path)
     }
 
-    fn file(&self, name: &str, create: bool) -> io::Result<Box<dyn File>> {
-        let path = self.path()?.join(name);
-        let file = match OpenOptions::new().read(true).write(true).create(create).open(&path) {
-            // A file system that has met an error may turn read-only, and its custody is still owed.
-            Err(error) if !create && error.kind() == io::ErrorKind::ReadOnlyFilesystem => {
-                fs::File::open(&path)
-            }
-            opened => opened,
-        }?;
-        let direct = create.then(|| open_direct(&path)).flatten();
-        let id = id_of(&file.metadata()?);
-        Ok(Box::new(Named { file, direct, path, id }))
+    /// Makes a call that changes a file. It goes to the directory that is locked, since another node's may
+    /// have taken its path a moment ago.
+    fn change<T>(
+        &self,
+        name: &str,
+        call: impl FnOnce(BorrowedFd, &Path) -> Result<T, Errno>,
+    ) -> io::Result<T> {
+        let (path, held) = (self.path()?.join(name), locked(&self.held).upgrade());
+        Ok(match held {
+            Some(directory) => call(directory.as_fd(), Path::new(name)),
+            None => call(CWD, &path),
+        }?)
     }
-}
 
-/// Opens a file for writes that bypass the page cache, if its file system has those.
-fn open_direct(path: &Path) -> Option<fs::File> {
-    #[cfg(target_os = "linux")]
-    {
-        use rustix::fs::{Mode, OFlags, open};
-        let flags = OFlags::WRONLY | OFlags::DIRECT | OFlags::CLOEXEC;
-        open(path, flags, Mode::empty()).ok().map(fs::File::from)
+    fn open_to_write(&self, name: &str, flags: OFlags) -> io::Result<fs::File> {
+        let (flags, mode) = (flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o666));
+        self.change(name, |directory, path| openat(directory, path, flags, mode)).map(Into::into)
     }
-    #[cfg(not(target_os = "linux"))]
-    None
+
+    fn named(
+        &self,
+        name: &str,
+        file: fs::File,
+        direct: Option<fs::File>,
+    ) -> io::Result<Box<dyn File>> {
+        let id = id_of(&file.metadata()?);
+        Ok(Box::new(Named { file, direct, path: self.path.join(name), id }))
+    }
 }
 
 fn id_of(metadata: &fs::Metadata) -> FileId {
@@ -160,8 +169,9 @@ impl Disk for Directory {
     fn lock(&self) -> io::Result<Lock> {
         make_directory(self.path()?)?;
         // Locking the directory itself needs no space, and leaves no file for anyone to delete.
-        let directory = fs::File::open(self.path()?)?;
+        let directory = Arc::new(fs::File::open(self.path()?)?);
         directory.try_lock()?;
+        *locked(&self.held) = Arc::downgrade(&directory);
         *locked(&self.volume) = Volume::of(&self.path);
         Ok(Box::new(directory))
     }
@@ -172,15 +182,29 @@ impl Disk for Directory {
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
-        self.file(name, false)
+        let path = self.path()?.join(name);
+        let file = match fs::File::options().read(true).write(true).open(&path) {
+            // A file system that has met an error may turn read-only, and its custody is still owed.
+            Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => {
+                fs::File::open(&path)
+            }
+            opened => opened,
+        }?;
+        self.named(name, file, None)
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
-        self.file(name, true)
+        let file = self.open_to_write(name, OFlags::RDWR | OFlags::CREATE)?;
+        // Not every file system has writes that bypass the page cache.
+        #[cfg(target_os = "linux")]
+        let direct = self.open_to_write(name, OFlags::WRONLY | OFlags::DIRECT).ok();
+        #[cfg(not(target_os = "linux"))]
+        let direct = None;
+        self.named(name, file, direct)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path()?.join(name))
+        self.change(name, |directory, path| unlinkat(directory, path, AtFlags::empty()))
     }
 
     fn sync_names(&self) -> io::Result<()> {
@@ -259,6 +283,11 @@ pub(crate) fn remove_if_there(disk: &dyn Disk, name: &str) -> io::Result<()> {
 /// Whether an error shows that a name leads nowhere.
 pub(crate) fn is_gone(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
+}
+
+/// Whether an error shows that the disk is full or failing, and not that a path is wrong.
+pub(crate) fn is_disks_fault(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::NOSPC | Errno::DQUOT | Errno::IO))
 }
 
 /// Whether it shows that the volume is not mounted. Its files may well come back.

@@ -72,6 +72,11 @@ pub enum Fault {
          delete a file that will never be read again"
     )]
     Unread(String),
+    /// A small file could not be written. It is still due, and is tried again.
+    #[error(
+        "the disk has failed to write {0}; this node keeps trying, so make room or check the disk"
+    )]
+    Unwritten(String),
     /// The signing guard could not be written when it was last needed.
     #[error(
         "the disk failed ({0}), so this node could not sign its last block; check or replace it"

@@ -40,7 +40,10 @@ fn parse(mut payload: &[u8]) -> Option<(Manifest, Header)> {
         chunks.insert_run(first.into()..u32::from(last) + 1);
     }
     let (commitment, claims) = (header.commitment, Vec::new());
-    Some((Manifest { start, synced_bytes: start, commitment, chunks, claims }, header))
+    Some((
+        Manifest { start, synced_bytes: start, claims_from: 0, commitment, chunks, claims },
+        header,
+    ))
 }
 
 /// Translates a manifest of format 3, from the segment with this number and length.
@@ -55,7 +58,7 @@ pub(crate) fn manifest(
     let claim = if header.proposer != *key || header.is_signed_by(chain, key) {
         Claim::Published { header }
     } else if manifest.chunks.end() <= header.commitment.layout().k() {
-        Claim::Pinned { slot: None }
+        Claim::Pinned { slot: None, floor: header.slot, takes_room: true }
     } else {
         Claim::Fetched { header: None, slot: None }
     };
@@ -96,9 +99,9 @@ fn read_frame(disk: &dyn Disk, seal: &Seal, name: &str) -> io::Result<Option<Vec
     }
 }
 
-pub(crate) fn read_words(disk: &dyn Disk, seal: &Seal, name: &str) -> Vec<u64> {
-    let payload = read_frame(disk, seal, name).ok().flatten().unwrap_or_default();
-    payload.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect()
+pub(crate) fn read_words(disk: &dyn Disk, seal: &Seal, name: &str) -> io::Result<Vec<u64>> {
+    let payload = read_frame(disk, seal, name)?.unwrap_or_default();
+    Ok(payload.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect())
 }
 
 /// Adds a span for each header in `aside`. Until it is deleted, that file is a part of the witness record.
@@ -117,7 +120,9 @@ pub(crate) fn delete_stale_rounds(disk: &dyn Disk, seal: &Seal) -> io::Result<()
     let has_unmarked_segment =
         names.iter().filter_map(|it| segment_number(it)).any(|it| Some(it) >= next);
     // That release ended `slots` with one more word.
-    let has_short_slots = read_words(disk, seal, slots::NOTE.name).len() % 4 == 2;
+    // A record of rounds only allows more, so it goes if that is in doubt.
+    let slots = read_words(disk, seal, slots::NOTE.name);
+    let has_short_slots = slots.map_or(true, |words| words.len() % 4 == 2);
     if names.iter().any(|name| name == rounds::NAME) && (has_unmarked_segment || has_short_slots) {
         disk.remove(rounds::NAME)?;
         disk.sync_names()?;

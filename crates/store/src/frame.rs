@@ -131,18 +131,35 @@ pub(crate) struct Note {
     pub name: &'static str,
     /// Stands for the name in the frame's tag, so that a file of another format reads as empty.
     pub label: &'static str,
+    /// If there are several, each must fit a page.
+    pub copies: usize,
 }
 
 impl Note {
-    /// Gives nothing if the file is missing, damaged or unread.
-    pub fn read<T: Field>(&self, disk: &dyn Disk, seal: &Seal) -> Option<T> {
-        T::decoded(&seal.read(&*disk.open(self.name).ok()?, self.label, 0).ok()??).ok()
+    /// Reads the first intact copy. Gives nothing if the file is missing, or every copy is damaged.
+    pub fn read<T: Field>(&self, disk: &dyn Disk, seal: &Seal) -> io::Result<Option<T>> {
+        let file = match disk.open(self.name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            file => file?,
+        };
+        let mut outcome = Ok(None);
+        for at in (0..).step_by(PAGE_BYTES).take(self.copies) {
+            match seal.read(&*file, self.label, at) {
+                Ok(Some(payload)) => return Ok(T::decoded(&payload).ok()),
+                Ok(None) => {}
+                Err(error) => outcome = Err(error),
+            }
+        }
+        outcome
     }
 
     pub fn write<T: Field>(&self, disk: &dyn Disk, seal: &Seal, value: &T) -> io::Result<()> {
-        // Only a whole page mends a bad sector.
-        let mut pages = seal.frame(self.label, 0, &value.encoded());
-        pages.resize(pages.len().next_multiple_of(PAGE_BYTES), 0);
+        let mut pages = Vec::new();
+        for _ in 0..self.copies {
+            pages.extend(seal.frame(self.label, pages.len() as u64, &value.encoded()));
+            // Only a whole page mends a bad sector.
+            pages.resize(pages.len().next_multiple_of(PAGE_BYTES), 0);
+        }
         disk.create(self.name)?.write_at(0, &pages)
     }
 }

@@ -63,7 +63,9 @@ impl Disk for Gate {
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
-        self.for_writing()?.create(name)
+        let file = self.for_writing()?.create(name)?;
+        // If the lock has gone meanwhile, the file may be another's.
+        self.for_writing().map(|_| file)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {

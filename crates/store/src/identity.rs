@@ -13,8 +13,8 @@ use crate::disk::{Disk, PAGE_BYTES};
 use crate::error::OpenError;
 use crate::format::FORMAT_VERSION;
 pub(crate) use crate::format::IDENTITY as NAME;
-use crate::format3;
 use crate::frame::Seal;
+use crate::{format3, format4};
 
 const COPIES: [u64; 2] = [0, PAGE_BYTES as u64];
 
@@ -24,8 +24,8 @@ pub(crate) enum Record {
     /// No copy is known to be damaged.
     Intact,
     Damaged,
-    /// A copy gives the format that is [migrated](migration).
-    Outdated,
+    /// A copy gives this earlier format.
+    Outdated(u32),
 }
 
 /// Refuses another's directory. It gives
@@ -37,13 +37,15 @@ pub(crate) fn check(
 ) -> Result<Record, OpenError> {
     let file = disk.open(NAME)?;
     let copies = COPIES.map(|at| Seal::public().read(&*file, NAME, at));
-    let (mut intact, mut is_outdated) = (0, false);
+    let (mut intact, mut oldest) = (0, FORMAT_VERSION);
     for payload in copies.iter().flatten().flatten() {
         let mut rest = &payload[..];
         let found = rest.try_get_u32_le().unwrap_or(0);
-        is_outdated |= found == format3::FORMAT_VERSION;
+        oldest = oldest.min(found);
         match rest.as_chunks() {
-            _ if ![format3::FORMAT_VERSION, FORMAT_VERSION].contains(&found) => {
+            _ if ![format3::FORMAT_VERSION, format4::FORMAT_VERSION, FORMAT_VERSION]
+                .contains(&found) =>
+            {
                 return Err(OpenError::Version { found });
             }
             ([theirs, _], []) if *theirs != chain.0 => return Err(OpenError::OtherChain),
@@ -56,7 +58,7 @@ pub(crate) fn check(
     }
     match copies.into_iter().find_map(Result::err) {
         Some(error) if intact == 0 => Err(error.into()),
-        _ if is_outdated => Ok(Record::Outdated),
+        _ if oldest < FORMAT_VERSION => Ok(Record::Outdated(oldest)),
         None if intact < COPIES.len() => Ok(Record::Damaged),
         _ => Ok(Record::Intact),
     }

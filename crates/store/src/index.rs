@@ -9,15 +9,16 @@ use std::sync::Arc;
 
 use swell_codec::{Chunk, Root};
 use swell_protocol::custody::DiskNews;
-use swell_protocol::{Claim, ClaimKey, IndexSet};
+use swell_protocol::{ClaimKey, IndexSet};
 
 use self::entry::StoredClaim;
 pub(crate) use self::entry::{Entry, Origin, Part};
 pub(crate) use self::segments::{Known, Segments, State};
 pub(crate) use self::space::Move;
-use crate::ages::{Ages, Stamp};
+use crate::ages::Ages;
 use crate::batch::Reading;
 use crate::disk::File;
+use crate::manifest::Manifest;
 use crate::usage::Usage;
 
 #[derive(Default)]
@@ -59,7 +60,7 @@ impl Index {
     }
 
     /// Lists a batch and its claims. A batch that a scan found is ignored if its segment has been replaced.
-    pub fn add(&mut self, part: Part, claims: Vec<(Claim, Stamp)>) {
+    pub fn add(&mut self, part: Part, Manifest { claims, claims_from, .. }: Manifest) {
         let (root, origin) = (part.batch.commitment.root(), part.origin);
         let segment = match origin {
             Origin::Saved => self.segments.0.get_mut(&part.segment),
@@ -67,6 +68,10 @@ impl Index {
         };
         let Some(segment) = segment else { return };
         segment.bytes = segment.bytes.max(part.batch.end());
+        let has_chunks = !part.batch.chunks.is_empty();
+        if has_chunks {
+            segment.claims_from = Some(segment.claims_from.unwrap_or(u64::MAX).min(claims_from));
+        }
         segment.runs.extend(claims.iter().map(|(_, stamp)| stamp.run));
         match origin {
             Origin::Saved => segment.file_bytes = Some(segment.bytes),
@@ -78,23 +83,22 @@ impl Index {
         let entry = self.entries.entry(root).or_insert_with(|| Entry::new(part.batch.commitment));
         entry.is_deleted = false;
         let (segment, offset) = (part.segment, part.batch.place().start);
-        let has_chunks = !part.batch.chunks.is_empty();
         let bytes = if has_chunks { 1 } else { part.batch.bytes() / claims.len().max(1) as u64 };
+        let is_informed = origin == Origin::Saved && !self.found.contains(&root);
         for (claim, stamp) in claims {
-            let is_newer = |old: &StoredClaim| {
-                origin == Origin::Saved
-                    || (old.origin != Origin::Saved
-                        && (old.segment, old.offset) < (segment, offset))
-            };
-            if entry.claims.get(&claim.key()).is_none_or(|old| is_newer(old)) {
-                let stored = Box::new(StoredClaim { claim, stamp, segment, offset, bytes, origin });
-                self.may_have_garbage |= entry.claims.insert(stored.claim.key(), stored).is_some();
-            }
+            let stored = StoredClaim { claim, stamp, segment, offset, bytes, origin };
+            self.may_have_garbage |= entry.add_claim(stored, is_informed);
         }
         entry.parts.reserve_exact(has_chunks.into());
         entry.parts.extend(has_chunks.then_some(part));
         self.may_have_garbage |= entry.parts.len() > space::MAX_PARTS;
         self.recount(root);
+    }
+
+    /// The earliest segment that has a claim on a root, once that is saved to the segment `tail`.
+    pub fn claims_from(&self, root: Root, tail: u64) -> u64 {
+        let claims = self.get(root).into_iter().flat_map(Entry::all_claims);
+        claims.map(|stored| stored.segment).fold(tail, u64::min)
     }
 
     /// Must follow any change to which of a root's chunks are sound.
@@ -115,6 +119,7 @@ impl Index {
             return false;
         }
         keys.iter().for_each(|key| _ = entry.claims.remove(key));
+        entry.uncovered.retain(|stored| !keys.contains(&stored.claim.key()));
         let is_deleted = entry.claims.is_empty();
         (entry.is_deleted, self.may_have_garbage) = (is_deleted, true);
         self.recount(root);
@@ -195,6 +200,11 @@ impl Index {
             parts.for_each(|part| chunks.add_all(&part.present()));
             let claims = entry.claims.extract_if(.., |_, it| goes(it.segment, it.origin));
             let keys = Vec::from_iter(claims.map(|(key, _)| key));
+            for older in std::mem::take(&mut entry.uncovered) {
+                if !goes(older.segment, older.origin) {
+                    entry.add_claim(older, false);
+                }
+            }
             if !entry.is_deleted && (!chunks.is_empty() || !keys.is_empty()) {
                 count += u64::from(chunks.len());
                 let lost = self.lost.entry(root).or_default();

@@ -9,7 +9,7 @@
 //! | `drain` | whether the node is draining | synced before it is answered |
 //! | `pins` | the records of other validators' pins | synced within about a second |
 //! | `ages` | for how long each claim has been kept | never more than the truth |
-//! | `tombstones`, `slots`, `rates` | deleted roots, the chain's slot, the link's rates | none: they are hints |
+//! | `tombstones`, `slots`, `rates` | deleted roots, the chain's slot, the link's rates | written again after a failure, but for the rates |
 //!
 //! A driver [submits](Store::submit) the protocol's jobs, [runs](Store::run) their queues, and
 //! [takes](Store::take_news) the answers. Any method may be called from any thread, and reads never wait
@@ -28,6 +28,7 @@ mod epochs;
 mod error;
 mod format;
 mod format3;
+mod format4;
 mod frame;
 mod gate;
 mod guard;

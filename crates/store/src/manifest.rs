@@ -2,24 +2,25 @@
 
 use bytes::Bytes;
 use swell_codec::Commitment;
-use swell_protocol::wire::{Field, List, Malformed, Sink};
+use swell_protocol::wire::{Field, Malformed, Sink};
 use swell_protocol::{Claim, IndexSet};
 
 use crate::ages::Stamp;
+use crate::format::FORMAT_VERSION;
+use crate::format4;
 
-/// The first byte of a manifest. In format 3 that byte is zero.
-const TAG: u8 = 4;
 /// More claims than a root can have: 20,000 slots are retained at most.
 pub(crate) const MAX_CLAIMS: usize = 1 << 17;
 
-type Claims = List<(Claim, Stamp), MAX_CLAIMS>;
-
+/// Its first byte is its format. In format 3 that byte is zero.
 #[derive(Clone, Debug)]
 pub(crate) struct Manifest {
     /// The batch's offset in its segment.
     pub start: u64,
     /// The segment was synced up to this offset when the batch was written.
     pub synced_bytes: u64,
+    /// No segment before this one had a claim on the root. Earlier formats did not say, so theirs is zero.
+    pub claims_from: u64,
     pub commitment: Commitment,
     pub chunks: IndexSet,
     /// Each claim, with the time at which it was first saved.
@@ -36,20 +37,25 @@ impl Manifest {
 
 impl Field for Manifest {
     fn write(&self, sink: &mut impl Sink) {
-        sink.put(&TAG).put(&self.start).put(&self.synced_bytes).put(&self.commitment);
-        sink.put(&self.chunks).put::<Claims>(&List(self.claims.clone()));
+        sink.put(&(FORMAT_VERSION as u8)).put(&self.start).put(&self.synced_bytes);
+        sink.put(&self.claims_from).put(&self.commitment).put(&self.chunks);
+        sink.put(&(self.claims.len() as u32));
+        self.claims.iter().for_each(|claim| claim.write(sink));
     }
 
     fn read(input: &mut Bytes) -> Result<Self, Malformed> {
-        if u8::read(input)? != TAG {
+        let (format, (start, synced_bytes)): (u8, _) = Field::read(input)?;
+        let (claims_from, claim): (_, fn(&mut Bytes) -> _) = match format.into() {
+            FORMAT_VERSION => (Field::read(input)?, Claim::read),
+            format4::FORMAT_VERSION => (0, format4::claim),
+            _ => return Err(Malformed),
+        };
+        let (commitment, (chunks, count)): (_, (_, u32)) = Field::read(input)?;
+        if count as usize > MAX_CLAIMS {
             return Err(Malformed);
         }
-        Ok(Self {
-            start: Field::read(input)?,
-            synced_bytes: Field::read(input)?,
-            commitment: Field::read(input)?,
-            chunks: Field::read(input)?,
-            claims: Claims::read(input)?.0,
-        })
+        let claims = (0..count).map(|_| Ok((claim(input)?, Stamp::read(input)?)));
+        let claims = claims.collect::<Result<_, _>>()?;
+        Ok(Self { start, synced_bytes, claims_from, commitment, chunks, claims })
     }
 }

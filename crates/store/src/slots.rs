@@ -1,6 +1,6 @@
 //! The last slot that the chain has told, and the highest that it is known to have reached.
 //!
-//! They are in one frame, which is overwritten in place and never synced. The next process takes the first
+//! They are in two copies of a frame, which are overwritten in place and never synced. The next process takes the first
 //! for its guess of the slot, and nothing expires by a guess.
 
 use std::io;
@@ -8,9 +8,10 @@ use std::io;
 use swell_protocol::Slot;
 
 use crate::disk::Disk;
+use crate::format3;
 use crate::frame::{Note, Seal};
 
-pub(crate) const NOTE: Note = Note { name: "slots", label: "slots.4" };
+pub(crate) const NOTE: Note = Note { name: "slots", label: "slots.4", copies: 2 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Slots {
@@ -19,8 +20,12 @@ pub(crate) struct Slots {
 }
 
 impl Slots {
-    pub fn read(disk: &dyn Disk, seal: &Seal) -> Self {
-        NOTE.read(disk, seal).map(|(told, reached)| Self { told, reached }).unwrap_or_default()
+    pub fn read(disk: &dyn Disk, seal: &Seal) -> io::Result<Self> {
+        let (told, reached) = match NOTE.read(disk, seal)? {
+            Some(slots) => slots,
+            None => (format3::read_words(disk, seal, NOTE.name)?.first().copied(), 0),
+        };
+        Ok(Self { told, reached: told.unwrap_or(0).max(reached) })
     }
 
     pub fn write(self, disk: &dyn Disk, seal: &Seal) -> io::Result<()> {

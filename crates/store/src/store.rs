@@ -87,7 +87,6 @@ impl Store {
         key: &SecretKey,
         options: Options,
     ) -> Result<Self, OpenError> {
-        let lock = Mutex::new(Some(Locked::take(&*disk)?));
         let (disk, seal) = (Arc::new(Gate::new(disk)), Seal::new(chain, key));
         let owner = (*chain, key.public());
         let store = Self {
@@ -107,7 +106,7 @@ impl Store {
             disk,
             opening: Mutex::default(),
             owner,
-            lock,
+            lock: Mutex::default(),
         };
         store.go_on_opening()?;
         store.migrate();

@@ -3,6 +3,7 @@
 //! The file is a ring of entries, and is never synced. It needs no seal: a damaged entry is a root that
 //! nobody asks for, and a lost one costs only the word *expired*.
 
+use std::collections::VecDeque;
 use std::io;
 
 use swell_codec::Root;
@@ -19,11 +20,14 @@ const ENTRY_BYTES: usize = 40;
 pub(crate) struct Tombstones {
     /// The serial number of the last entry, once the file has been read.
     serial: Option<u64>,
+    /// The roots that have yet to be written, oldest first.
+    due: VecDeque<Root>,
 }
 
 impl Tombstones {
     /// Oldest first.
     pub fn read(&mut self, disk: &dyn Disk) -> io::Result<Vec<Root>> {
+        self.serial = None;
         let mut bytes = Vec::new();
         match disk.open(NAME) {
             Ok(file) => {
@@ -44,16 +48,25 @@ impl Tombstones {
         Ok(entries.into_iter().map(|(_, root)| root).collect())
     }
 
-    pub fn add(&mut self, disk: &dyn Disk, roots: &[Root]) -> io::Result<()> {
-        if self.serial.is_none() {
-            self.read(disk)?;
+    pub fn add(&mut self, roots: &[Root]) {
+        self.due.extend(roots);
+        self.due.drain(..self.due.len().saturating_sub(ENTRIES));
+    }
+
+    /// Writes what was added. After a failure it is still due, and so it is while the file is unread.
+    pub fn flush(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        let Some(serial) = self.serial.as_mut().filter(|_| !self.due.is_empty()) else {
+            return Ok(());
+        };
+        let file = disk.create(NAME)?;
+        while let Some(root) = self.due.front() {
+            let next = serial.wrapping_add(1);
+            let entry = [&next.to_le_bytes()[..], root.as_bytes()].concat();
+            file.write_at((place(next) * ENTRY_BYTES) as u64, &entry)?;
+            *serial = next;
+            self.due.pop_front();
         }
-        let (file, serial) = (disk.create(NAME)?, self.serial.get_or_insert(0));
-        roots.iter().try_for_each(|root| {
-            *serial = serial.wrapping_add(1);
-            let entry = [&serial.to_le_bytes()[..], root.as_bytes()].concat();
-            file.write_at((place(*serial) * ENTRY_BYTES) as u64, &entry)
-        })
+        Ok(())
     }
 }
 

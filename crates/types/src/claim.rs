@@ -14,8 +14,9 @@ wire_enum! {
     pub enum Claim {
         /// A proposer has published the root under this header, which this node has accepted.
         0 => Published { header: Header },
-        /// The chain has supplied the block.
-        1 => Pinned { slot: Option<Slot> },
+        /// The chain has supplied the block when it had reached the slot `floor`, so `slot` will be no earlier.
+        /// A block that had just been published takes none of the room for supplies.
+        1 => Pinned { slot: Option<Slot>, floor: Slot, takes_room: bool },
         /// A client has fetched the block by its root. The node could not judge `header`, if it saw one.
         2 => Fetched { header: Option<Header>, slot: Option<Slot> },
         /// This node has published the block, and has collected its certificate.
@@ -29,7 +30,8 @@ wire_enum! {
     }
 }
 
-/// Identifies a claim among those of one root. A newer claim replaces an older one with the same key.
+/// Identifies a claim among those of one root. A newer claim replaces an older one with the same key,
+/// and must [cover](Claim::covers) it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum ClaimKey {
     /// A header's slot and signer.
@@ -81,9 +83,33 @@ impl Claim {
         match self {
             Self::Published { header } | Self::Copied { header, .. } => Some(header.slot),
             Self::Certified { certificate } => Some(certificate.header.slot),
-            Self::Pinned { slot } | Self::Fetched { slot, .. } | Self::Adopted { slot, .. } => {
+            Self::Pinned { slot, .. } | Self::Fetched { slot, .. } | Self::Adopted { slot, .. } => {
                 *slot
             }
+        }
+    }
+
+    /// The claim's slot, or the earliest that it can get.
+    pub fn least_slot(&self) -> Slot {
+        match *self {
+            Self::Pinned { slot: None, floor, .. } => floor,
+            _ => self.slot().unwrap_or(0),
+        }
+    }
+
+    /// True if this claim lasts for all the slots of an older one with its key.
+    pub fn covers(&self, older: &Self) -> bool {
+        self.least_slot() >= older.least_slot()
+    }
+
+    /// Makes the claim count from no earlier slot than this, as far as it has a field for that.
+    pub fn raise_to(&mut self, least: Slot) {
+        if let Self::Pinned { slot: Some(slot), .. }
+        | Self::Pinned { floor: slot, .. }
+        | Self::Fetched { slot: Some(slot), .. }
+        | Self::Adopted { slot: Some(slot), .. } = self
+        {
+            *slot = least.max(*slot);
         }
     }
 }

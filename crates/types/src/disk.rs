@@ -28,7 +28,8 @@ pub struct Save {
 pub struct Restored {
     /// The root's commitment.
     pub commitment: Commitment,
-    /// Each claim, with a lower bound on the node's running time since it was saved.
+    /// Each claim, with a lower bound on the node's running time since it was saved. Several can have one key,
+    /// if the last does not [cover](Claim::covers) the others or is not synced.
     pub claims: Vec<(Claim, Duration)>,
     /// The chunks that are synced.
     pub chunks: IndexSet,

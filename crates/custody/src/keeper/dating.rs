@@ -7,10 +7,11 @@
 use std::collections::BTreeMap;
 
 use swell_codec::Root;
-use swell_types::{ClaimKey, Slot, Time};
+use swell_types::{Claim, ClaimKey, Slot, Time};
 
 use super::Keeper;
 use super::expiry::is_slot_guessed;
+use super::false_slots::NewBlocks;
 use crate::cx::Cx;
 use crate::view::{MAX_LEAD_RETENTIONS, Poll, Testimony};
 
@@ -38,11 +39,14 @@ impl Provisional {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Dating {
-    /// The number of heights that have had a new block while they were live, and the last of them.
-    live_heights: u64,
-    last_live_height: u64,
-    /// That number when no much later slot was last on record.
-    live_heights_in_step: u64,
+    /// The number of heights that have had a new block while they were live.
+    pub live_heights: u64,
+    pub new_blocks: NewBlocks,
+    /// The highest slot that the stored claims show the chain to have reached.
+    pub stored_slot: Slot,
+    /// True once the disk has given its record of the highest slot.
+    has_record: bool,
+    pub is_disk_unread: bool,
     /// The pins in whose polls a peer has claimed a far later slot, each with that slot and the `since` of its lease.
     disputed: BTreeMap<(Root, ClaimKey), (Slot, Time)>,
     provisional: BTreeMap<(Root, ClaimKey), Provisional>,
@@ -50,13 +54,6 @@ pub(super) struct Dating {
     ticked: (Time, Slot),
     /// The last tick at which the slots had outrun their duration, as they do when the chain catches up.
     hurried_at: Time,
-}
-
-impl Dating {
-    pub fn on_live_block(&mut self, height: u64) {
-        self.live_heights +=
-            u64::from(std::mem::replace(&mut self.last_live_height, height) != height);
-    }
 }
 
 /// True if more slots have begun since an earlier time and slot than their duration explains.
@@ -73,6 +70,45 @@ impl Keeper {
         cx.config.slots_follow_clock.then(|| cx.frontier())
     }
 
+    /// The highest slot that this disk has reached, by its record or by its claims.
+    pub(super) fn highest_slot(&self) -> Slot {
+        self.expiry.reached.max(self.dating.stored_slot)
+    }
+
+    /// The disk has read its record of the highest slot.
+    pub(super) fn on_reached(&mut self, cx: &mut Cx, slot: Slot) {
+        self.dating.has_record = true;
+        if self.dating.is_disk_unread {
+            // A lower slot may be on its way to the disk.
+            self.set_reached(cx, self.expiry.reached.max(slot));
+        }
+        self.expiry.reached = self.expiry.reached.max(slot);
+    }
+
+    /// That record is never synced, and claims are. So they make up for one that is lost or a little old.
+    /// A claim that is far beyond it is of a slot that has been proven false.
+    pub(super) fn on_stored_claim(&mut self, cx: &Cx, claim: &Claim) {
+        let (calendar, recorded) = (cx.members.calendar(), self.expiry.reached);
+        let slot = match claim {
+            Claim::Pinned { floor, .. } => *floor,
+            _ => claim.header().map_or(0, |header| *calendar.live(header.slot).start()),
+        };
+        let last = calendar.after(recorded, MAX_LEAD_RETENTIONS * calendar.retained());
+        if recorded == 0 || slot <= last {
+            self.dating.stored_slot = self.dating.stored_slot.max(slot);
+        }
+    }
+
+    /// The claim of a block that is supplied now.
+    pub(super) fn new_pin(&self, cx: &Cx, root: Root) -> Claim {
+        let slot = Self::slot_by_clock(cx);
+        let floor = slot.unwrap_or(self.highest_slot());
+        let mut pin = Claim::Pinned { slot, floor, takes_room: self.supplied.contains_key(&root) };
+        let earlier = self.ledger.get(root).and_then(|entry| entry.lease(ClaimKey::Pinned));
+        pin.raise_to(earlier.map_or(0, |lease| lease.floor));
+        pin
+    }
+
     /// While some claim has no slot, the time at or after which a poll must be asked to give it one.
     pub fn awaits_poll(&self) -> Option<Time> {
         self.ledger.undated().map(|(_, lease)| lease.since).min()
@@ -84,9 +120,11 @@ impl Keeper {
         if has_outrun(cx, std::mem::replace(&mut self.dating.ticked, (cx.now, cx.members.slot()))) {
             self.dating.hurried_at = cx.now;
         }
+        self.count_new_blocks(cx);
         // A node that drains may never be told a slot again.
         let polled = cx.view.poll.filter(|_| !is_slot_guessed(cx) || self.drain.is_on());
-        let known = self.expiry.reached.max(cx.frontier());
+        let polled = polled.filter(|_| self.dating.has_record || !self.dating.is_disk_unread);
+        let known = self.highest_slot().max(cx.frontier());
         let polled = polled.map(|poll| Poll { reached: poll.reached.max(known), ..poll });
         let by_clock = |reached| Poll { asked_at: cx.now, reached, lead: 0, claimed: 0 };
         let Some(poll) = Self::slot_by_clock(cx).map(by_clock).or(polled) else { return };
@@ -139,8 +177,8 @@ impl Keeper {
     /// Repeats the poll of each pin that got its slot without this validator's answer, if the validator is ahead.
     /// One that is level may have been ahead, if this node's chain has been catching up since.
     pub(crate) fn on_testimony(&mut self, cx: &mut Cx, Testimony { silence, reached }: Testimony) {
+        let known = self.highest_slot().max(cx.frontier());
         let Dating { provisional, live_heights, hurried_at, .. } = &mut self.dating;
-        let known = self.expiry.reached.max(cx.frontier());
         let is_ahead = reached > *cx.members.calendar().live(known).end();
         if !is_ahead && *hurried_at <= silence.start {
             return;
@@ -160,11 +198,7 @@ impl Keeper {
                 repeated.push((root, key));
             }
         }
-        self.poll_again(cx, repeated);
-    }
-
-    fn poll_again(&mut self, cx: &mut Cx, pins: Vec<(Root, ClaimKey)>) {
-        for (root, key) in pins {
+        for (root, key) in repeated {
             self.ledger.set_slot(cx.now, root, key, None);
             self.review(cx, root);
         }
@@ -189,24 +223,5 @@ impl Keeper {
         provisional.retain(|pin, doubt| {
             lease(pin).is_some_and(|it| it.claim.slot().is_none() || doubt.lasts(cx, *live_heights))
         });
-    }
-
-    /// A slot that was told in error would keep every later pin for ever. It is known to be false once a
-    /// whole retention of earlier heights has had new blocks in this process, since a replay publishes none.
-    pub(super) fn forget_false_slot(&mut self, cx: &mut Cx) {
-        let (calendar, slot) = (cx.members.calendar(), cx.members.slot());
-        let beyond = calendar.after(slot, calendar.retained());
-        let later =
-            self.ledger.in_slots(beyond..Slot::MAX).filter(|it| it.1.claim.signed().is_none());
-        let later = Vec::from_iter(later.map(|it| (it.0.commitment.root(), it.1.claim.key())));
-        let Dating { live_heights, live_heights_in_step, .. } = &mut self.dating;
-        if later.is_empty() && self.expiry.reached.max(self.records.latest_slot()) < beyond {
-            *live_heights_in_step = *live_heights;
-        } else if *live_heights - *live_heights_in_step >= calendar.retained() {
-            *live_heights_in_step = *live_heights;
-            self.set_reached(cx, slot);
-            self.records.limit_slots(beyond);
-            self.poll_again(cx, later);
-        }
     }
 }

@@ -148,8 +148,9 @@ impl Keeper {
     }
 
     fn delete_ended(&mut self, cx: &mut Cx, first_false: Option<Slot>) {
-        let is_saving = |root| self.saving.writes.has(root);
-        for deleted in self.ledger.delete_ended(cx.now, first_false, is_saving) {
+        self.end_wait_for_lost_pins(cx);
+        let must_wait = |root| self.saving.writes.has(root) || self.lost_pins.may_be_on(root);
+        for deleted in self.ledger.delete_ended(cx.now, first_false, must_wait) {
             let root = deleted.commitment.root();
             if !deleted.on_disk.is_empty() {
                 cx.disk(DiskJob::Delete(root, deleted.on_disk));

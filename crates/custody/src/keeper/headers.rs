@@ -6,8 +6,7 @@ use std::time::Duration;
 use swell_codec::{Commitment, Root, Verdict};
 use swell_types::seam::Command;
 use swell_types::{
-    Answer, BlockId, Certificate, Checked, Claim, ClaimKey, Dropped, Event, Header, Incident, Slot,
-    Timing,
+    Answer, Certificate, Checked, Claim, ClaimKey, Dropped, Event, Header, Incident, Slot, Timing,
 };
 
 use super::{Keeper, Request};
@@ -179,9 +178,6 @@ impl Keeper {
         let is_valid = matches!(verdict, Verdict::Available(_));
         if entry.is_valid.replace(is_valid).is_none() {
             entry.timing = timing;
-            if entry.unreported.range(BlockId::in_slots(cx.members.live_slots())).next().is_some() {
-                self.dating.on_live_block(cx.members.calendar().height(cx.members.slot()));
-            }
             if entry.unreported.is_empty()
                 && (self.requests.contains_key(&root) || entry.lease(ClaimKey::Pinned).is_none())
             {

@@ -9,6 +9,8 @@
 //! | `saving` | saves, reads and receipts |
 //! | `expiry` | the slot, deletion, and which validator sets stay |
 //! | `dating` | the slots of pins |
+//! | `false_slots` | telling a slot that was told in error from a replay |
+//! | `lost_pins` | keeping blocks whose pins the disk may have lost |
 //! | `repairing` | the repair loop, and when readiness may stop waiting for it |
 //! | `fetching` | what is owed minus what is held |
 //! | `downtime` | the blocks that a restarted node has never confirmed |
@@ -22,11 +24,13 @@
 mod dating;
 mod downtime;
 mod expiry;
+mod false_slots;
 mod fetching;
 mod handover;
 mod headers;
 mod judging;
 mod lists;
+mod lost_pins;
 mod queries;
 mod repairing;
 mod saving;
@@ -46,6 +50,7 @@ use self::dating::Dating;
 use self::downtime::Downtime;
 use self::expiry::Expiry;
 use self::handover::Handover;
+use self::lost_pins::LostPins;
 pub use self::queries::{Facts, Listing};
 use self::repairing::Repairing;
 use self::saving::Saving;
@@ -72,6 +77,7 @@ pub struct Keeper {
     ledger: Ledger,
     expiry: Expiry,
     dating: Dating,
+    lost_pins: LostPins,
     downtime: Downtime,
     saving: Saving,
     requests: BTreeMap<Root, Request>,
@@ -102,6 +108,7 @@ impl Keeper {
             ledger: Ledger::new(Retention::new(config, members)),
             expiry: Expiry::new(config, members, now),
             dating: Dating::default(),
+            lost_pins: LostPins::default(),
             downtime: Downtime::new(config.has_run),
             saving: Saving::new(config),
             requests: BTreeMap::new(),
@@ -147,7 +154,10 @@ impl Keeper {
                 }
                 _ => {}
             },
-            Report::Header(header) => self.on_seen(cx, **header),
+            Report::Header(header) => {
+                self.note_if_new(cx, header);
+                self.on_seen(cx, **header);
+            }
             Report::Chunks(commitment, pieces) => self.on_chunks(cx, *commitment, pieces),
             Report::Verdict(commitment, verdict, timing) => {
                 self.on_verdict(cx, *commitment, verdict, *timing);
@@ -206,7 +216,7 @@ impl Keeper {
                 }
             }
             DiskNews::Reached(slot) => {
-                self.expiry.reached = self.expiry.reached.max(slot);
+                self.on_reached(cx, slot);
                 self.downtime.left_in = self.downtime.left_in.and(Some(slot));
             }
             DiskNews::Pins(records) => self.keep_records(cx, &records),
@@ -215,7 +225,10 @@ impl Keeper {
             DiskNews::Loaded(root, result) => self.on_loaded(cx, root, result),
             DiskNews::Lost(root, chunks, claims) => self.on_lost(cx, root, &chunks, &claims),
             DiskNews::Unreadable(root, chunks) => self.ledger.on_unreadable(root, chunks),
-            DiskNews::Unread(is_unread) => self.expiry.on_unread(cx.now, is_unread),
+            DiskNews::Unread(is_unread) => {
+                self.expiry.on_unread(cx.now, is_unread);
+                self.dating.is_disk_unread = is_unread;
+            }
             DiskNews::Looked => self.on_looked(cx),
         }
     }

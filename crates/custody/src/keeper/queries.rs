@@ -138,9 +138,9 @@ impl Keeper {
             let is_new = entry.saves() > 0;
             return is_new.then_some(nothing);
         }
-        // A pin that has no slot yet will get this one or a later one.
-        let saved = entry.latest().filter_map(Lease::saved_slot);
-        let slot = saved.map(|slot| slot.unwrap_or(self.ledger.retention.slot())).max();
+        let stored = if members.follows_clock() { 0 } else { self.highest_slot() };
+        let known = self.ledger.retention.slot().max(stored);
+        let slot = entry.latest().filter_map(|lease| lease.listed_slot(known)).max();
         let mut most = IndexSet::from(0..entry.k());
         for epoch in members.epochs().iter().filter(|_| self.is_unread()) {
             most.add_all(&members.duty(epoch.first_slot(), entry.commitment.layout()));

@@ -211,7 +211,7 @@ impl Keeper {
         let mut claims = self.ledger.claims_to_save(cx.now, root);
         if supply.is_some() {
             claims.retain(|claim| claim.key() != ClaimKey::Pinned);
-            claims.push(Claim::Pinned { slot: Self::slot_by_clock(cx) });
+            claims.push(self.new_pin(cx, root));
         }
         let (to_save, bytes) = (source.to_save(chunks.clone()), source.bytes(commitment));
         let write = Write { root, began_at: cx.now, claims: claims.clone(), chunks, bytes, supply };
@@ -354,14 +354,13 @@ impl Keeper {
         }
     }
 
-    /// Saves the newest claim once more, since nothing else would show that the disk works again.
+    /// Saves nothing new, since only a save can show that the disk works again. Repeating a claim could
+    /// replace a longer one that is unread.
     fn probe_disk(&mut self, cx: &mut Cx) {
-        let claims = self.ledger.in_slots(0..u64::MAX).rev().chain(self.ledger.undated());
-        let synced = claims.filter(|(entry, lease)| entry.synced(lease.claim.key()).is_some());
-        let newest = synced.map(|(entry, lease)| (entry.commitment, lease.clone())).next();
-        if let Some((commitment, lease)) = newest {
-            self.ledger.save_again(commitment, lease);
-            self.review(cx, commitment.root());
+        let is_saved = |entry: &&Entry| !entry.held().is_empty() && !entry.has_unsaved_claims();
+        let saved = self.ledger.entries().find(is_saved).map(|entry| entry.commitment);
+        if let Some(commitment) = saved {
+            self.write(cx, commitment, (&Source::Pieces(Pieces::default()), IndexSet::EMPTY), None);
         }
     }
 
@@ -447,6 +446,8 @@ impl Keeper {
             _ => None,
         });
         let headers = Vec::from_iter(headers);
+        restored.claims.iter().for_each(|(claim, _)| self.on_stored_claim(cx, claim));
+        self.lost_pins.on_restored(root);
         self.ledger.on_restored(cx.now, restored);
         let Some(entry) = self.ledger.get_mut(root) else { return };
         let latest = headers.iter().map(|(header, _)| header.id()).max();

@@ -185,9 +185,9 @@ impl Keeper {
     }
 
     pub(super) fn on_pin_restored(&mut self, cx: &Cx, root: Root) {
-        let entry = self.ledger.get(root).filter(|entry| !self.is_pinned_live(entry));
-        if let Some(pin) = entry.and_then(|entry| entry.lease(ClaimKey::Pinned)) {
-            self.supplied.entry(root).or_insert(pin.claim.slot().unwrap_or(self.expiry.reached));
+        let pin = self.ledger.get(root).and_then(|entry| entry.lease(ClaimKey::Pinned));
+        if let Some(&Claim::Pinned { floor, takes_room: true, .. }) = pin.map(|it| &it.claim) {
+            self.supplied.entry(root).or_insert(floor);
         }
         if let Some(entry) = self.ledger.get(root)
             && let Some(&Claim::Adopted { from, .. }) =

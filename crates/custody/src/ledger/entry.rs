@@ -33,6 +33,8 @@ pub enum OnDisk {
 pub struct Lease {
     pub claim: Claim,
     pub on_disk: OnDisk,
+    /// The highest slot that a claim with this key has had. It outlasts a time with no slot.
+    pub floor: Slot,
     /// When this process made the claim, or read it from the disk.
     pub since: Time,
     /// The end of the running time that is promised to others.
@@ -52,6 +54,7 @@ impl Lease {
             _ => retention.promised(),
         };
         Self {
+            floor: claim.least_slot(),
             claim,
             on_disk: OnDisk::Absent,
             since: now,
@@ -59,6 +62,19 @@ impl Lease {
             kept_until: now + retention.kept().saturating_sub(age),
             due_at: None,
         }
+    }
+
+    /// Makes this lease last as long as the one that it replaces, in slots and in time. A term never shrinks.
+    pub(super) fn cover(&mut self, replaced: &Self) {
+        self.floor = self.floor.max(replaced.floor);
+        self.claim.raise_to(self.floor);
+        self.owed_until = self.owed_until.max(replaced.owed_until);
+        self.kept_until = self.kept_until.max(replaced.kept_until);
+    }
+
+    /// The slot to name for the claim that the disk has. One that has none yet will get `known` or a later one.
+    pub fn listed_slot(&self, known: Slot) -> Option<Slot> {
+        Some(self.saved_slot()?.or(self.claim.slot()).unwrap_or(self.floor.max(known)))
     }
 
     /// The slot of the claim that the disk has, if it has one.

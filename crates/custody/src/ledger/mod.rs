@@ -144,12 +144,18 @@ impl Ledger {
         self.insert(commitment, lease);
     }
 
+    /// Every change of a claim comes through here, and none shortens its term.
     fn insert(&mut self, commitment: Commitment, mut lease: Lease) {
-        let (root, key, claim) = (commitment.root(), lease.claim.key(), lease.claim.clone());
-        let replaced = self.remove(root, key).and_then(|old| old.saved_slot());
-        if let (Some(slot), OnDisk::Absent) = (replaced, lease.on_disk) {
-            lease.on_disk = OnDisk::Stale(slot);
+        let (root, key) = (commitment.root(), lease.claim.key());
+        if let Some(replaced) = self.remove(root, key) {
+            let (saved, least) = (lease.saved_slot(), lease.claim.least_slot());
+            lease.cover(&replaced);
+            if saved.is_none() || lease.claim.least_slot() != least {
+                lease.on_disk =
+                    saved.or(replaced.saved_slot()).map_or(OnDisk::Absent, OnDisk::Stale);
+            }
         }
+        let claim = lease.claim.clone();
         let entry = self.entries.entry(root).or_insert_with(|| {
             Entry::new(commitment, self.tombstones.get(root).and_then(|it| it.is_valid))
         });
@@ -209,18 +215,26 @@ impl Ledger {
     pub fn set_slot(&mut self, now: Time, root: Root, key: ClaimKey, to: Option<Slot>) {
         let Some(entry) = self.entries.get(&root) else { return };
         let Some(mut lease) = entry.lease(key).cloned() else { return };
-        if let Claim::Pinned { slot } | Claim::Fetched { slot, .. } | Claim::Adopted { slot, .. } =
-            &mut lease.claim
+        if let Claim::Pinned { slot, .. }
+        | Claim::Fetched { slot, .. }
+        | Claim::Adopted { slot, .. } = &mut lease.claim
         {
             *slot = to;
             let since = if to.is_none() { now } else { lease.since };
-            self.save_again(entry.commitment, Lease { since, ..lease });
+            let floor = lease.claim.least_slot();
+            self.insert(entry.commitment, Lease { on_disk: OnDisk::Absent, since, floor, ..lease });
         }
     }
 
-    /// Has a claim written once more.
-    pub fn save_again(&mut self, commitment: Commitment, lease: Lease) {
-        self.insert(commitment, Lease { on_disk: OnDisk::Absent, ..lease });
+    /// Has a claim wait for a slot again, since its own is proven false. Nothing else lowers a slot.
+    pub fn drop_false_slot(&mut self, now: Time, root: Root, key: ClaimKey) {
+        self.set_slot(now, root, key, None);
+        if let Some(lease) = self.entries.get_mut(&root).and_then(|it| it.leases.get_mut(&key)) {
+            lease.floor = 0;
+            if let Claim::Pinned { floor, .. } = &mut lease.claim {
+                *floor = 0;
+            }
+        }
     }
 
     /// The claims that the next save of a root must write.
@@ -272,7 +286,10 @@ impl Ledger {
             let known = self.get(commitment.root()).and_then(|it| it.lease(read.claim.key()));
             let lease = match known.cloned() {
                 Some(known) if known.claim == read.claim => Lease { on_disk, ..known },
-                Some(known) if end(&known) >= end(&read) => Lease { on_disk: stale, ..known },
+                Some(mut known) if end(&known) >= end(&read) => {
+                    known.cover(&read);
+                    Lease { on_disk: stale, ..known }
+                }
                 _ => read,
             };
             self.insert(commitment, lease);

@@ -203,10 +203,7 @@ fn a_claim_replaces_the_one_with_its_key_and_a_deletion_follows_the_saves_before
     drop(store);
     let store = open(&disk);
     let claims = Vec::from_iter(store.held(block.root()).claims.into_values().map(|it| it.0));
-    assert_eq!(
-        claims,
-        [Claim::Published { header: block.header }, Claim::Pinned { slot: Some(2) }]
-    );
+    assert_eq!(claims, [Claim::Published { header: block.header }, crate::rig::pin(Some(2))]);
 
     let delete =
         || store.queue(DiskJob::Delete(block.root(), vec![claims[0].key(), ClaimKey::Pinned]));

@@ -15,12 +15,15 @@ use swell_store::{Disk, File, Lock, OpenError, Options};
 use crate::{Block, Store, chain, files, key, open};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Call {
+pub enum Call {
     /// Also listing, opening, and asking for a length.
     Read,
     /// Also making, cutting and deleting.
     Write,
     Sync,
+    /// Whatever needs a new descriptor.
+    Open,
+    Lock,
 }
 
 const ANY: &[Call] = &[Call::Read, Call::Write, Call::Sync];
@@ -36,37 +39,64 @@ struct Script {
     count: usize,
     /// A page that can be neither read nor partly written, until it is written whole.
     bad_page: Option<(&'static str, u64)>,
+    /// The error's number, unless it is a plain failure.
+    errno: Option<i32>,
+    interlude: Option<Interlude>,
+}
+
+/// What other threads do while a call waits for the disk.
+struct Interlude(Box<dyn FnOnce() + Send>);
+
+impl std::fmt::Debug for Interlude {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("an interlude")
+    }
 }
 
 /// A page cache over a disk that follows a script. A write that fails is half done.
 #[derive(Clone, Debug)]
-struct Failing(FaultyDisk, Arc<Mutex<Script>>);
+pub struct Failing(FaultyDisk, Arc<Mutex<Script>>);
 
 #[derive(Debug)]
 struct Handle(Box<dyn File>, String, Failing);
 
 impl Failing {
     /// A boot of the machine. What is not synced goes with it.
-    fn over(below: &MemoryDisk) -> Self {
+    pub fn over(below: &MemoryDisk) -> Self {
         Self(FaultyDisk::new(Arc::new(below.clone()), Unsynced::Lost), Arc::default())
     }
 
-    fn fail(&self, kinds: &'static [Call], suffix: &'static str, failing: Range<usize>) {
+    pub fn fail(&self, kinds: &'static [Call], suffix: &'static str, failing: Range<usize>) {
         *self.1.lock().unwrap() = Script { kinds, suffix, failing, ..Script::default() };
     }
 
+    pub fn fail_with(&self, errno: i32) {
+        self.1.lock().unwrap().errno = Some(errno);
+    }
+
+    pub fn before_next_call(&self, work: impl FnOnce() + Send + 'static) {
+        self.1.lock().unwrap().interlude = Some(Interlude(Box::new(work)));
+    }
+
     /// Ends the failures, and says whether there were any.
-    fn recover(&self) -> bool {
+    pub fn recover(&self) -> bool {
         let script = std::mem::take(&mut *self.1.lock().unwrap());
         script.count > script.failing.start
     }
 
     fn call(&self, kind: Call, name: &str) -> io::Result<()> {
+        let interlude = self.1.lock().unwrap().interlude.take();
+        interlude.into_iter().for_each(|it| it.0());
         let mut script = self.1.lock().unwrap();
         let counts = script.kinds.contains(&kind) && name.ends_with(script.suffix);
         let fails = counts && script.failing.contains(&script.count);
         script.count += usize::from(counts);
-        if fails { Err(io::Error::other("input/output error")) } else { Ok(()) }
+        let error = script.errno.map(io::Error::from_raw_os_error);
+        if fails {
+            Err(error.unwrap_or_else(|| io::Error::other("input/output error")))
+        } else {
+            Ok(())
+        }
     }
 
     fn handle(&self, name: &str, file: Box<dyn File>) -> Box<dyn File> {
@@ -76,16 +106,18 @@ impl Failing {
 
 impl Disk for Failing {
     fn lock(&self) -> io::Result<Lock> {
-        self.0.lock()
+        self.call(Call::Lock, "").and_then(|()| self.0.lock())
     }
     fn list(&self) -> io::Result<Vec<String>> {
         self.call(Call::Read, "").and_then(|()| self.0.list())
     }
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.call(Call::Open, name)?;
         self.call(Call::Read, name)?;
         Ok(self.handle(name, self.0.open(name)?))
     }
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.call(Call::Open, name)?;
         self.call(Call::Write, name)?;
         Ok(self.handle(name, self.0.create(name)?))
     }

@@ -7,6 +7,7 @@ mod guard;
 mod migration;
 mod model;
 mod notes;
+mod partial;
 mod place;
 mod power;
 mod rates;

@@ -94,7 +94,7 @@ fn contents() -> [(Block, u32, u64, Vec<Claim>); 4] {
     let fetched = Claim::Fetched { header: None, slot: None };
     [
         (block(1), 40, 90, vec![published(block(1).header), published(anothers(1, 2))]),
-        (block(2), 32, 90, vec![Claim::Pinned { slot: None }]),
+        (block(2), 32, 90, vec![Claim::Pinned { slot: None, floor: 3, takes_room: true }]),
         (block(3), 33, 30, vec![fetched.clone()]),
         (block(4), 33, 30, vec![fetched, published(anothers(4, 6))]),
     ]
@@ -117,6 +117,7 @@ fn assert_is_whole(store: &Store, has_hints: bool) {
     let refusal = store.guard().record(1, block(2).root());
     assert!(matches!(refusal, Err(GuardError::AlreadySigned(_, root)) if root == block(1).root()));
     assert_eq!(store.epochs().list().unwrap(), [b"a validator set"]);
+    assert_eq!(store.heard().reached, 7, "a replay would date pins early");
     assert!(store.told() == Some(7) || (!has_hints && store.told().is_none()));
 }
 
@@ -133,7 +134,7 @@ fn a_directory_migrates_whole_and_needs_no_room_for_a_copy() {
         }
         let mut format = [0; 4];
         disk.open("identity").unwrap().read_at(8, &mut format).unwrap();
-        assert_eq!(u32::from_le_bytes(format), 4, "an earlier release would take it for its own");
+        assert_eq!(u32::from_le_bytes(format), 5, "an earlier release would take it for its own");
     }
     let store = open(&written_by("02005d91"));
     assert!(store.heard().spans.contains(&[anothers(1, 2); 2]));

@@ -193,7 +193,12 @@ fn what_needs_a_descriptor_and_gets_none_says_so() {
     disk.state().is_out_of_descriptors = true;
     assert!(store.chunk(blocks[0].root(), 0).is_err());
     assert!(store.load(blocks[0].root(), &originals(&blocks[0])).is_err());
-    assert_eq!(store.save(&blocks[0].header, whole(&blocks[0])), Err(Fault::NoDescriptors));
+    // A save needs one only if no segment is open.
+    let empty = Watched::<MemoryDisk>::default();
+    let new = open(&empty);
+    empty.state().is_out_of_descriptors = true;
+    assert_eq!(new.save(&blocks[0].header, whole(&blocks[0])), Err(Fault::NoDescriptors));
+    assert_eq!(store.save(&blocks[1].header, whole(&blocks[1])), Ok(()));
     assert_eq!(store.heard().lost, []);
     disk.state().is_out_of_descriptors = false;
     assert!(store.chunk(blocks[0].root(), 0).unwrap().is_some());

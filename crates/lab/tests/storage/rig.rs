@@ -49,6 +49,10 @@ impl Held {
     }
 }
 
+pub fn pin(slot: Option<Slot>) -> Claim {
+    Claim::Pinned { slot, floor: 0, takes_room: true }
+}
+
 impl Heard {
     fn on_news(&mut self, news: DiskNews) {
         match news {
@@ -157,7 +161,7 @@ impl Store {
 
     pub fn supply(&self, slot: Slot, block: &Arc<Encoded>) -> Result<(), Fault> {
         let chunks = ToSave::FromBlock(block.clone(), (0..block.commitment().layout().k()).into());
-        self.claim(block.commitment(), Claim::Pinned { slot: Some(slot) }, chunks)
+        self.claim(block.commitment(), pin(Some(slot)), chunks)
     }
 
     /// Deletes the claims of the slots before this one.

@@ -92,7 +92,7 @@ fn pins_that_outlast_their_neighbours_keep_no_others_on_the_disk_and_keep_their_
         let (block, small) = (Block::new(slot, 50_000), Block::new(slot, 10));
         store.save(&block.header, block.pieces(0..8)).unwrap();
         if slot % 5 == 0 {
-            let pin = swell_protocol::Claim::Pinned { slot: None };
+            let pin = crate::rig::pin(None);
             store.claim(small.header.commitment, pin, small.pieces(0..2).into()).unwrap();
             pinned.push(small);
         }

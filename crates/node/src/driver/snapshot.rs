@@ -15,6 +15,10 @@ const SLOW_DISK: &str = "the disk is too slow, so this node's custody and its ow
 const FAILING_DISK: &str = "the disk is full or failing, so this node keeps new blocks only in \
     memory, and signs no receipts; see swell status, and make room or replace the disk";
 
+/// What they say of a disk that refuses a file.
+const FAULTY_FILE: &str = "the disk has failed to read or write one of this node's files; swell \
+    status names it, so make room, or check or replace the disk";
+
 /// What they say of a node whose validator set is not its peers'.
 const OUTVOTED: &str = "this node's roster differs from that of validators with over a third \
     of the stake, or of all its upstreams; fetch the network's roster and reload, or have the chain give its validator set";
@@ -59,6 +63,7 @@ impl Driver {
             (swarm.is_outvoted_on_settings(), OTHER_SETTINGS),
             (swarm.is_behind(), BEHIND),
             (swarm.is_disk_failing(), FAILING_DISK),
+            (self.store().lasting_fault().is_some(), FAULTY_FILE),
             (swarm.is_disk_slow(), SLOW_DISK),
             (swarm.is_caught_up() && swarm.is_refilling(), REFILLING),
         ];

@@ -1170,3 +1170,20 @@ async fn a_whole_block_that_was_saved_many_times_can_be_supplied() {
     let (node, _) = start_counting(&cluster, 10, None);
     node.supply(bytes).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_node_is_not_ready_while_it_cannot_read_one_of_its_files() {
+    for file in ["guard", ".custody", "slots"] {
+        let cluster = Cluster::new(1);
+        let node = cluster.start().await.remove(0);
+        node.advance_slot(1).await.unwrap();
+        node.supply(block(1, 5_000)).await.unwrap();
+        node.shutdown().await;
+        let (node, refusal) = start(&cluster, Some(("read", file)));
+        node.advance_slot(2).await.unwrap();
+        let waited = tokio::time::timeout(Duration::from_secs(2), node.ready()).await;
+        assert!(waited.is_err(), "it is ready without {file}");
+        *refusal.lock().unwrap() = None;
+        ready(&[node]).await;
+    }
+}

@@ -6,7 +6,8 @@ use std::io;
 use std::sync::Arc;
 
 use super::{Custody, Tail, Writer, segment_name, segment_number};
-use crate::disk::{File, is_away, is_gone};
+use crate::disk::{File, PAGE_BYTES, is_away, is_gone};
+use crate::error::Fault;
 use crate::index::Known;
 use crate::mutex::locked;
 
@@ -38,9 +39,20 @@ impl Custody {
             number = writer.take_number();
         }
         let file = self.disk.create(&segment_name(number))?.into();
-        let tail = Tail { number, file, bytes: 0, first: Default::default() };
+        let tail = Tail { number, file, bytes: 0, first: Default::default(), is_borrowed: false };
         self.disk.sync_names().inspect_err(|error| self.undo(&tail, error))?;
         Ok(tail)
+    }
+
+    /// The newest segment, if it is open and synced, and there is no descriptor for a new one.
+    pub(super) fn borrow_segment(&self, cause: &io::Error) -> Option<Tail> {
+        if Fault::from(io::Error::from_raw_os_error(cause.raw_os_error()?)) != Fault::NoDescriptors
+        {
+            return None;
+        }
+        let (number, file, bytes) = self.index().segments.newest_if_sound()?;
+        let bytes = bytes.next_multiple_of(PAGE_BYTES as u64);
+        Some(Tail { number, file, bytes, first: Default::default(), is_borrowed: true })
     }
 
     /// Whether some segment's name no longer leads to the file that the index describes. It waits for no save.

@@ -116,7 +116,7 @@ impl Custody {
                 part.origin = Origin::Unsynced;
                 segment.unsynced.push(part.batch.place());
             }
-            self.index().add(part, manifest.claims);
+            self.index().add(part, manifest);
         }
         scanned.and(synced)
     }

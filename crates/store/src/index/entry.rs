@@ -16,6 +16,8 @@ pub(crate) struct Entry {
     pub parts: Vec<Part>,
     /// They are boxed, since a map's smallest node has room for eleven.
     pub claims: BTreeMap<ClaimKey, Box<StoredClaim>>,
+    /// Older claims whose successors have an earlier slot, or are not synced. They stay until the key is saved again.
+    pub uncovered: Vec<StoredClaim>,
     /// True once the last claim has been deleted. The parts stay listed until their files go, since a
     /// segment that is read late may have another claim.
     pub is_deleted: bool,
@@ -90,8 +92,32 @@ impl Part {
 
 impl Entry {
     pub fn new(commitment: Commitment) -> Self {
-        let (parts, claims) = Default::default();
-        Self { commitment, parts, claims, is_deleted: false, reported_in: 0 }
+        let (parts, claims, uncovered) = Default::default();
+        Self { commitment, parts, claims, uncovered, is_deleted: false, reported_in: 0 }
+    }
+
+    /// Each key's latest claim comes after its others.
+    pub fn all_claims(&self) -> impl Iterator<Item = &StoredClaim> {
+        self.uncovered.iter().chain(self.claims.values().map(|stored| &**stored))
+    }
+
+    /// Lists a claim, and drops those that the latest of its key makes needless. If it `is_informed`, the protocol
+    /// knew them all when it saved this one. Says whether the key had a claim.
+    pub fn add_claim(&mut self, new: StoredClaim, is_informed: bool) -> bool {
+        let key = new.claim.key();
+        let Some(latest) = self.claims.get_mut(&key) else {
+            self.claims.insert(key, Box::new(new));
+            return false;
+        };
+        let order = |it: &StoredClaim| (it.origin == Origin::Saved, it.segment, it.offset);
+        let is_later = new.origin == Origin::Saved || order(latest) < order(&new);
+        self.uncovered.push(if is_later { std::mem::replace(latest, new) } else { new });
+        self.uncovered.retain(|older| {
+            let is_covered = latest.origin != Origin::Unsynced && latest.claim.covers(&older.claim);
+            older.claim.key() != key || !(is_informed || is_covered)
+        });
+        self.uncovered.shrink_to_fit();
+        true
     }
 
     /// The union of one set of each part.
@@ -127,7 +153,7 @@ impl Entry {
         }
         let saved = self.chunks(|part| part.batch.chunks.clone());
         let lost = saved.difference(&chunks).difference(&unsynced);
-        let aged = self.claims.values().map(|it| (it.claim.clone(), ages.observe(it.stamp)));
+        let aged = self.all_claims().map(|it| (it.claim.clone(), ages.age(it.stamp)));
         let mut claims = Vec::from_iter(aged);
         // Damage has taken the claims, so the chunks get a whole retention.
         if claims.is_empty() {

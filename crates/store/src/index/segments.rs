@@ -19,11 +19,20 @@ pub(super) struct Segment {
     pub state: State,
     /// The runs whose clocks have stamped its claims.
     pub runs: BTreeSet<u64>,
+    /// The earliest segment that may have a claim on its chunks, if it has any.
+    pub claims_from: Option<u64>,
     /// Which file it is, once that has been opened.
     id: Option<FileId>,
     /// The length of that file, unless a save is under way or has failed.
     pub file_bytes: Option<u64>,
     pub file: Option<Arc<dyn File>>,
+}
+
+impl Segment {
+    /// True if every claim on this segment's chunks is in the index, whatever is in the segments up to `unread`.
+    pub fn is_known_whole(&self, number: u64, unread: Option<u64>) -> bool {
+        unread < Some(self.claims_from.unwrap_or(number).min(number))
+    }
 }
 
 /// How far the survey of a segment has come.
@@ -114,6 +123,13 @@ impl Segments {
     /// A save to this segment begins, so it may grow.
     pub fn on_append(&mut self, number: u64) {
         self.0.entry(number).and_modify(|segment| segment.file_bytes = None);
+    }
+
+    /// The newest segment with its file and its length, if it is synced and no save to it has failed.
+    pub fn newest_if_sound(&self) -> Option<(u64, Arc<dyn File>, u64)> {
+        let (&number, segment) = self.0.last_key_value()?;
+        let is_sound = segment.state == State::Settled && segment.file_bytes.is_some();
+        Some((number, segment.file.clone().filter(|_| is_sound)?, segment.bytes))
     }
 
     /// The segment's file, if it is kept open.

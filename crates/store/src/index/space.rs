@@ -4,6 +4,8 @@
 //! the empty block of an idle chain, must not keep a large file. So a segment that is at most half live is
 //! compacted once a later one is in that state too, or once its chunks are claimed only from other segments.
 //! A copy then frees at least as many bytes as it writes.
+//!
+//! Nothing is freed while an unread segment may have a claim on it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -45,9 +47,8 @@ impl Index {
     pub fn plan(&mut self, tail: Option<u64>) -> Plan {
         let (live, unscanned) = (self.live(), self.segments.last_unscanned());
         let (mut plan, mut sparse) = (Plan::default(), BTreeSet::new());
-        // An unread segment may have a claim on the chunks in any earlier one.
-        for (&number, segment) in self.segments.0.iter().rev().filter(|it| Some(*it.0) > unscanned)
-        {
+        let may_free = |number: u64| self.segments.0[&number].is_known_whole(number, unscanned);
+        for (&number, segment) in self.segments.0.iter().rev().filter(|it| may_free(*it.0)) {
             let Live { bytes, has_claims } = live.get(&number).copied().unwrap_or_default();
             if bytes == 0 {
                 plan.dead.push(number);
@@ -60,7 +61,7 @@ impl Index {
             self.last_sparse = self.last_sparse.max(number);
         }
         let mut bytes = 0;
-        for next in self.kept().filter_map(|entry| entry.move_from(&sparse)) {
+        for next in self.kept().filter_map(|entry| entry.move_from(&sparse, may_free)) {
             bytes += next.parts.iter().map(|part| part.batch.bytes()).sum::<u64>();
             plan.moves.push(next);
             if bytes >= COPY_BYTES {
@@ -78,7 +79,7 @@ impl Index {
             for part in &entry.parts {
                 live.entry(part.segment).or_default().bytes += part.batch.bytes();
             }
-            for stored in entry.claims.values() {
+            for stored in entry.all_claims() {
                 let live = live.entry(stored.segment).or_default();
                 *live = Live { bytes: live.bytes + stored.bytes, has_claims: true };
             }
@@ -89,23 +90,23 @@ impl Index {
 
 impl Entry {
     /// Gives nothing if a chunk that would have to move is unreadable: what is unread is never deleted.
-    fn move_from(&self, sparse: &BTreeSet<u64>) -> Option<Move> {
-        let merges =
-            self.parts.iter().filter(|it| it.origin != Origin::Unsynced).count() > MAX_PARTS;
-        if sparse.is_empty() && !merges {
+    fn move_from(&self, sparse: &BTreeSet<u64>, may_free: impl Fn(u64) -> bool) -> Option<Move> {
+        let may_move = |it: &Part| it.origin != Origin::Unsynced && may_free(it.segment);
+        let merges = self.parts.len() > MAX_PARTS
+            && self.parts.iter().filter(|it| may_move(it)).count() > MAX_PARTS;
+        // A copy of a claim would replace the older ones that it does not cover.
+        if (sparse.is_empty() && !merges) || !self.uncovered.is_empty() {
             return None;
         }
-        let moves =
-            |it: &Part| it.origin != Origin::Unsynced && (merges || sparse.contains(&it.segment));
+        let moves = |it: &Part| may_move(it) && (merges || sparse.contains(&it.segment));
         let parts = Vec::from_iter(self.parts.iter().filter(|part| moves(part)).cloned());
         let claims = self.claims.values().filter(|stored| sparse.contains(&stored.segment));
         let claims = Vec::from_iter(claims.map(|stored| (stored.claim.clone(), stored.stamp)));
         if parts.is_empty() && claims.is_empty() {
             return None;
         }
-        let moving = self.chunks(|part| if moves(part) { part.present() } else { IndexSet::EMPTY });
-        let staying = self.chunks(|part| if moves(part) { IndexSet::EMPTY } else { part.sound() });
-        let chunks = moving.difference(&staying);
+        // A copy in a part that stays may be damaged, and nobody has read it. So it counts for nothing.
+        let chunks = self.chunks(|part| if moves(part) { part.present() } else { IndexSet::EMPTY });
         let is_readable = chunks.is_subset(&self.chunks(Part::sound));
         is_readable.then_some(Move { commitment: self.commitment, claims, chunks, parts })
     }

@@ -1,5 +1,7 @@
 //! The state of the disk: its last fault, what is unread, and reading that again.
 
+use std::collections::BTreeMap;
+
 use super::Store;
 use crate::error::{Fault, OpenError};
 use crate::mutex::locked;
@@ -17,6 +19,10 @@ pub(crate) struct Health {
     pub unreserved: Option<Fault>,
     /// Why a file of pins is unread.
     pub unread_pins: Option<String>,
+    /// Why the slots or the tombstones are unread, by the name of their file.
+    pub unread_history: BTreeMap<&'static str, String>,
+    /// Why a small file that is due was not written.
+    pub unwritten: Option<Fault>,
     pub is_listed: bool,
     /// True if a directory in which a node had run has been locked again, until that is taken.
     pub is_renewed: bool,
@@ -25,13 +31,26 @@ pub(crate) struct Health {
     failed_saves: u64,
 }
 
+impl Health {
+    /// True if the directory has been listed, and what it once had and reached has been read.
+    pub fn knows_history(&self) -> bool {
+        self.is_listed && self.unread_history.is_empty()
+    }
+}
+
 impl Store {
-    /// The outcome of the last save, or else what is unread, or else the outcome of the last
-    /// reservation. It does not touch the disk.
+    /// The outcome of the last save, or else the [lasting fault](Self::lasting_fault). It does not touch the disk.
     pub fn health(&self) -> Result<(), Fault> {
+        self.last_save_fault().or_else(|| self.lasting_fault()).map_or(Ok(()), Err)
+    }
+
+    /// What the store has yet to lock, read, reserve or write. It keeps trying, so this ends when the disk
+    /// works again. It does not touch the disk.
+    pub fn lasting_fault(&self) -> Option<Fault> {
         let unread = self.unread();
         let health = locked(&self.health);
-        health.fault.clone().or(unread).or(health.unreserved.clone()).map_or(Ok(()), Err)
+        let unlocked = health.fault.clone().filter(|_| !self.is_locked());
+        unlocked.or(unread).or_else(|| health.unreserved.clone().or(health.unwritten.clone()))
     }
 
     /// Sizes and counts. It does not touch the disk.
@@ -45,6 +64,13 @@ impl Store {
     pub fn retry(&self) {
         self.try_opening();
         self.guard.retry();
+        if locked(&self.health).unreserved.is_some() && self.disk.may_write() {
+            self.guard.reopen(&*self.disk);
+            if self.guard.probe().is_ok() {
+                locked(&self.health).unreserved = None;
+            }
+        }
+        self.read_history(|name| locked(&self.health).unread_history.contains_key(name));
         self.custody.survey();
         self.custody.reread();
         if self.witness.trouble().is_some() {
@@ -59,22 +85,25 @@ impl Store {
     /// True if a [`retry`](Self::retry) has anything to do. It does not touch the disk.
     pub fn has_unread(&self) -> bool {
         let has_complained = locked(&self.health).has_complained;
+        let is_unreserved = locked(&self.health).unreserved.is_some();
         has_complained
+            || is_unreserved
             || self.guard.has_unread_roots()
             || self.unread().is_some()
             || self.is_incomplete()
     }
 
-    /// True if the disk may have batches that are not in the index. It does not touch the disk.
+    /// True if the disk may have batches, tombstones or slots that have not been read. It does not touch the disk.
     pub fn is_incomplete(&self) -> bool {
-        let is_listed = locked(&self.health).is_listed;
-        !is_listed || self.custody.index().segments.last_unscanned().is_some()
+        let knows_history = locked(&self.health).knows_history();
+        !knows_history || self.custody.index().segments.last_unscanned().is_some()
     }
 
     fn unread(&self) -> Option<Fault> {
         let unopened = locked(&self.health).unopened.clone();
         let pins = locked(&self.health).unread_pins.clone();
-        let trouble = self.custody.index().trouble().or(pins);
+        let history = locked(&self.health).unread_history.values().next().cloned();
+        let trouble = self.custody.index().trouble().or(pins).or(history);
         unopened.or_else(|| trouble.or_else(|| self.witness.trouble()).map(Fault::Unread))
     }
 
@@ -106,6 +135,8 @@ impl Store {
             (None, Err(fault)) => tracing::error!("{fault}"),
             (Some(_), Ok(())) => {
                 tracing::info!("the disk works again, and custody has resumed");
+                // The small files are written next.
+                locked(&self.health).unwritten = None;
                 self.try_opening();
                 self.custody.survey();
             }

@@ -4,7 +4,7 @@
 //! the job's queue. The answers wait in order until the driver [takes](Store::take_news) them. The node gives each
 //! queue a thread, and the simulator runs them in virtual time.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use swell_codec::Root;
 use swell_protocol::custody::{DiskJob, DiskNews};
@@ -77,7 +77,8 @@ impl Store {
                 return Some(Queue::Write);
             }
             DiskJob::Reached(slot) => {
-                locked(&self.hints).slots.reached = slot;
+                let mut hints = locked(&self.hints);
+                hints.slots.reached = slot.max(hints.unreported_slot);
                 return Some(Queue::Write);
             }
             DiskJob::Save(save) => Write::Save(save, stamp),
@@ -143,8 +144,21 @@ impl Store {
             }
         }
         self.save_all(saves);
-        self.write_notes(&deleted, has_ticked);
+        locked(&self.tombstones).add(&deleted);
+        self.write_notes(has_ticked);
         self.free_space(has_ticked);
+        if !deleted.is_empty() && locked(&self.health).unwritten.is_some() {
+            // A full disk may have room now, and the next save would take it.
+            self.write_notes(false);
+        }
+    }
+
+    /// The stamp of the first save that no run has taken yet.
+    pub(crate) fn oldest_waiting_save(&self) -> Option<Stamp> {
+        locked(&self.jobs).writes.iter().find_map(|write| match write {
+            Write::Save(_, stamp) => Some(*stamp),
+            _ => None,
+        })
     }
 
     /// A failure ends the use of that segment. The next saves try a new one, which owes nothing to
@@ -157,15 +171,18 @@ impl Store {
         }));
         let slot = saves.iter().flat_map(|(save, _)| &save.claims).filter_map(|it| it.slot()).max();
         let outcome = self.prepare_to_write().and_then(|()| {
-            let addition = |(Save { commitment, claims, chunks, .. }, stamp)| Addition {
-                commitment,
-                claims: claims.into_iter().map(|claim| (claim, stamp)).collect(),
-                chunks: self.custody.lacking(commitment.root(), chunks),
+            let mut added = BTreeMap::<Root, IndexSet>::new();
+            let addition = |(Save { commitment, claims, chunks, .. }, stamp)| {
+                let added = added.entry(commitment.root()).or_default();
+                let chunks = self.custody.lacking(commitment.root(), chunks, added);
+                added.add_all(&chunks.indexes());
+                let claims = claims.into_iter().map(|claim| (claim, stamp)).collect();
+                Addition { commitment, claims, chunks }
             };
             let additions = saves.into_iter().map(addition).collect();
             Ok(self.custody.append(additions, Position { slot, time: Some(stamp.time) })?)
         });
-        locked(&self.ages).on_synced(stamp);
+        locked(&self.ages).on_wait(stamp);
         self.on_saved(promised.len(), &outcome);
         for (id, root, chunks, keys) in promised {
             // A loss that another thread has noticed meanwhile is reported first, and must not be undone.

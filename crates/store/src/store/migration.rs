@@ -1,4 +1,4 @@
-//! Taking over a directory of format 3.
+//! Taking over a directory of format 3. One of format 4 needs only a new identity.
 //!
 //! No segment is copied or changed, and the old ones expire like any others. The sets and the signing guard
 //! stay as they are. The small files are converted one by one, and each is deleted or overwritten only after
@@ -8,16 +8,14 @@ use std::io;
 use std::time::Duration;
 
 use super::Store;
-use crate::ages::{self, Stamp};
+use crate::ages::{self, Clock};
 use crate::disk::{Disk, remove_if_there};
 use crate::format3::{ASIDE, OBSOLETE_NAMES, OBSOLETE_SUFFIXES, checksum, clock, read_words};
-use crate::slots::{self, Slots};
 
 impl Store {
     /// Converts the small files that are still in format 3. What fails is left for the next start.
     pub(crate) fn migrate(&self) {
-        let steps =
-            [Self::migrate_slots, Self::migrate_ages, Self::migrate_aside, Self::delete_obsolete];
+        let steps = [Self::migrate_ages, Self::migrate_aside, Self::delete_obsolete];
         for step in steps.into_iter().filter(|_| self.disk.may_write()) {
             if let Err(error) = step(self) {
                 tracing::warn!(%error, "cannot convert a file of disk format 3; check the disk");
@@ -25,21 +23,15 @@ impl Store {
         }
     }
 
-    fn migrate_slots(&self) -> io::Result<()> {
-        let (disk, seal) = (&*self.disk, &self.seal);
-        let [told, ..] = read_words(disk, seal, slots::NOTE.name)[..] else { return Ok(()) };
-        // The slot may have been false, so it does not count as reached.
-        Slots { told: Some(told), reached: 0 }.write(disk, seal)
-    }
-
     /// An entry has a segment's number, a [checksum], milliseconds and heights. A segment that cannot be read gets no age.
     fn migrate_ages(&self) -> io::Result<()> {
         let (disk, seal) = (&*self.disk, &self.seal);
-        let words = read_words(disk, seal, ages::NOTE.name);
+        let words = read_words(disk, seal, ages::NOTE.name)?;
         let reading = |entries: &[[u64; 4]]| {
             let (sum, bytes) = checksum(disk, seal, entries[0][0]).ok()?;
             let &[segment, _, ms, _] = entries.iter().find(|entry| entry[1] == sum)?;
-            Some(Stamp { run: clock(segment, bytes), time: Duration::from_millis(ms) })
+            let age = Clock { reading: Duration::from_millis(ms), since: Duration::ZERO };
+            Some((clock(segment, bytes), age))
         };
         let readings = words.as_chunks().0.chunk_by(|a, b| a[0] == b[0]).filter_map(reading);
         if words.is_empty() { Ok(()) } else { ages::write(disk, seal, readings.collect()) }

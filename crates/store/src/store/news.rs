@@ -20,12 +20,13 @@ impl Store {
     /// What to tell the protocol: the answers to jobs, and all that has been lost or found. The first call gives
     /// what the directory held at the start. It does not touch the disk.
     pub fn take_news(&self) -> Vec<Input> {
-        let is_listed = locked(&self.health).is_listed;
+        let knows_history = locked(&self.health).knows_history();
+        locked(&self.hints).unreported_slot = 0;
         let mut outbox = locked(&self.outbox);
         outbox.inputs.extend(self.witness.take_news());
         let mut index = self.custody.index();
         self.collect(&mut outbox, &mut index);
-        let is_unread = !is_listed || index.segments.last_unscanned().is_some();
+        let is_unread = !knows_history || index.segments.last_unscanned().is_some();
         match outbox.is_unread.replace(is_unread) {
             Some(before) if before == is_unread => {}
             // The protocol must not act on a loss while it takes the disk for wholly read.

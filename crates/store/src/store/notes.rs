@@ -1,12 +1,15 @@
 //! Reading and writing the small files beside custody: slots, ages, rates, tombstones, pins and the witness record.
+//!
+//! A file that cannot be read is a fault, is not overwritten, and is read again. A write that fails is a fault too,
+//! and stays due. Only the ages and the rates may be lost, since that costs no promise.
 
 use std::io;
 
-use swell_codec::Root;
 use swell_protocol::custody::DiskNews;
 use swell_protocol::{LinkRates, Slot, Span};
 
 use super::Store;
+use crate::error::Fault;
 use crate::mutex::locked;
 use crate::slots::Slots;
 use crate::{ages, rates};
@@ -15,8 +18,10 @@ use crate::{ages, rates};
 #[derive(Default)]
 pub(crate) struct Hints {
     pub slots: Slots,
-    /// What the file has.
-    written_slots: Slots,
+    /// What the file has, once it has been read.
+    written_slots: Option<Slots>,
+    /// The highest slot in the file, until the protocol has been told of it.
+    pub unreported_slot: Slot,
     /// Rates that have yet to be written.
     rates: Option<LinkRates>,
     /// The synced state of the drain mark.
@@ -58,23 +63,47 @@ impl Store {
     /// Reads a directory that has come into use, and merges it with what this process knows.
     pub(crate) fn read_notes(&self) {
         let (disk, seal) = (&*self.disk, &self.seal);
-        for reading in ages::read(disk, seal) {
-            locked(&self.ages).observe(reading);
-        }
-        let found = Slots::read(disk, seal);
-        let mut hints = locked(&self.hints);
-        let reached = hints.slots.reached.max(found.reached);
-        hints.slots = Slots { told: hints.slots.told.or(found.told), reached };
-        hints.written_slots = found;
-        drop(hints);
-        self.announce(DiskNews::Reached(reached));
-
-        let tombstones = locked(&self.tombstones).read(disk).unwrap_or_default();
-        self.custody.index().on_tombstones(&tombstones);
-        self.announce(DiskNews::Tombstones(tombstones));
+        let clocks = ages::read(disk, seal).unwrap_or_default();
+        locked(&self.ages).merge(clocks);
+        self.read_history(|_| true);
         locked(&self.pins).forget_files();
         self.read_pins();
         self.witness.read(disk, seal);
+    }
+
+    /// Reads the slots and the tombstones, if they are `wanted`.
+    pub(crate) fn read_history(&self, wanted: impl Fn(&str) -> bool) {
+        type Read = fn(&Store) -> io::Result<()>;
+        let files: [(_, Read); 2] =
+            [("slots", Self::read_slots), ("deleted", Self::read_tombstones)];
+        for (name, read) in files.into_iter().filter(|(name, _)| wanted(name)) {
+            let outcome = read(self);
+            let unread = &mut locked(&self.health).unread_history;
+            match outcome {
+                Ok(()) => unread.remove(name),
+                Err(error) => unread.insert(name, format!("{name}: {error}")),
+            };
+        }
+    }
+
+    fn read_slots(&self) -> io::Result<()> {
+        let found = Slots::read(&*self.disk, &self.seal);
+        let mut hints = locked(&self.hints);
+        hints.written_slots = found.as_ref().ok().copied();
+        let found = found?;
+        let reached = hints.slots.reached.max(found.reached);
+        hints.slots = Slots { told: hints.slots.told.or(found.told), reached };
+        hints.unreported_slot = reached;
+        drop(hints);
+        self.announce(DiskNews::Reached(reached));
+        Ok(())
+    }
+
+    fn read_tombstones(&self) -> io::Result<()> {
+        let tombstones = locked(&self.tombstones).read(&*self.disk)?;
+        self.custody.index().on_tombstones(&tombstones);
+        self.announce(DiskNews::Tombstones(tombstones));
+        Ok(())
     }
 
     pub(crate) fn read_pins(&self) {
@@ -83,43 +112,57 @@ impl Store {
         self.announce(DiskNews::Pins(records));
     }
 
-    /// Writes what has changed. The ages and the pins are written only when the clock `has_ticked`.
-    pub(crate) fn write_notes(&self, deleted: &[Root], has_ticked: bool) {
+    /// Writes what is due. The ages and new pins are written only when the clock `has_ticked`.
+    pub(crate) fn write_notes(&self, has_ticked: bool) {
         if !self.disk.may_write() {
             return;
         }
         let (disk, seal) = (&*self.disk, &self.seal);
-        log("witness record", self.witness.flush(disk, seal));
-        if !deleted.is_empty() {
-            log("tombstones", locked(&self.tombstones).add(disk, deleted));
-        }
-        let mut hints = locked(&self.hints);
-        let (rates, slots, written) = (hints.rates.take(), hints.slots, hints.written_slots);
-        drop(hints);
+        let are_pins_due = has_ticked || locked(&self.health).unwritten.is_some();
+        let witness = self.witness.flush(disk, seal);
+        let tombstones = locked(&self.tombstones).flush(disk);
+        let rates = locked(&self.hints).rates.take();
         if let Some(rates) = rates {
             log("rates", rates::write(disk, seal, rates));
         }
-        if slots != written {
-            log(
-                "slots",
-                slots.write(disk, seal).map(|()| locked(&self.hints).written_slots = slots),
-            );
-        }
+        let slots = self.write_slots();
         if has_ticked {
-            let runs = self.custody.index().segments.runs();
-            let mut ages = locked(&self.ages);
-            runs.inspect(|runs| ages.retain(runs));
-            let readings = ages.readings();
-            drop(ages);
-            log("ages", ages::write(disk, seal, readings));
-            log("pins", locked(&self.pins).flush(disk, seal));
+            log("ages", self.write_ages());
         }
+        let pins = if are_pins_due { locked(&self.pins).flush(disk, seal) } else { Ok(()) };
+        let outcomes =
+            [("traces", witness), ("deleted", tombstones), ("slots", slots), ("pins", pins)];
+        let fault = |(name, outcome): (_, io::Result<()>)| {
+            let error = outcome.err()?;
+            let cause = format!("{name}: {error}");
+            // Custody goes on with no descriptors.
+            (Fault::from(error) != Fault::NoDescriptors).then_some(Fault::Unwritten(cause))
+        };
+        locked(&self.health).unwritten = outcomes.into_iter().find_map(fault);
+    }
+
+    fn write_slots(&self) -> io::Result<()> {
+        let Hints { slots, written_slots, .. } = *locked(&self.hints);
+        if written_slots.is_some_and(|written| written != slots) {
+            slots.write(&*self.disk, &self.seal)?;
+            locked(&self.hints).written_slots.iter_mut().for_each(|written| *written = slots);
+        }
+        Ok(())
+    }
+
+    fn write_ages(&self) -> io::Result<()> {
+        let (runs, waiting) = (self.custody.index().segments.runs(), self.oldest_waiting_save());
+        let mut ages = locked(&self.ages);
+        runs.inspect(|runs| ages.retain(runs));
+        waiting.inspect(|&stamp| ages.on_wait(stamp));
+        let clocks = ages.clocks();
+        drop(ages);
+        ages::write(&*self.disk, &self.seal, clocks)
     }
 }
 
-/// A failure is no fault of its own: a disk that fails shows in the next save.
 fn log(file: &str, outcome: io::Result<()>) {
     if let Err(error) = outcome {
-        tracing::debug!(file, %error, "a note was not written");
+        tracing::debug!(file, %error, "a hint was not written");
     }
 }

@@ -8,6 +8,8 @@ use std::io;
 use swell_protocol::custody::DiskNews;
 
 use super::Store;
+use super::place::Locked;
+use crate::disk::is_disks_fault;
 use crate::error::{Fault, OpenError};
 use crate::format::{FORMAT_VERSION, segment_number};
 use crate::frame::Mark;
@@ -17,6 +19,7 @@ use crate::{drain, format3, guard, identity};
 
 #[derive(Default)]
 pub(crate) struct Opening {
+    was_locked: bool,
     /// Whether a node has run here. Absent until the directory has been listed.
     is_used: Option<bool>,
     /// Whether the identity has been read, or written.
@@ -58,10 +61,13 @@ impl Store {
         let outcome = self.take_steps(&mut opening, &mut step);
         let (fault, outcome) = match outcome {
             Ok(()) => (None, Ok(())),
+            Err(OpenError::Io(error)) if !opening.was_locked && !is_disks_fault(&error) => {
+                (Some(Fault::Failed(error.to_string())), Err(error.into()))
+            }
             Err(OpenError::Io(error)) => {
                 let is_forbidden = error.kind() == io::ErrorKind::PermissionDenied;
                 let (cause, refusal) = (format!("{step}: {error}"), io::Error::from(error.kind()));
-                let fault = if opening.is_used == Some(false) {
+                let fault = if opening.is_used == Some(false) || !opening.was_locked {
                     error.into()
                 } else {
                     Fault::Unread(cause)
@@ -87,6 +93,10 @@ impl Store {
 
     fn take_steps(&self, opening: &mut Opening, step: &mut &str) -> Result<(), OpenError> {
         let (disk, (chain, key)) = (&*self.disk.inner, &self.owner);
+        if !opening.was_locked {
+            *locked(&self.lock) = Some(Locked::take(disk)?);
+            opening.was_locked = true;
+        }
         let is_used = match opening.is_used {
             Some(is_used) => is_used,
             None => {
@@ -116,9 +126,11 @@ impl Store {
             *step = identity::NAME;
             let mended = match identity::check(disk, chain, key) {
                 Ok(Record::Intact) => Ok(()),
-                Ok(Record::Outdated) => {
+                Ok(Record::Outdated(format)) => {
                     tracing::info!("migrating the data directory to format {}", FORMAT_VERSION);
-                    format3::delete_stale_rounds(disk, &self.seal)?;
+                    if format == format3::FORMAT_VERSION {
+                        format3::delete_stale_rounds(disk, &self.seal)?;
+                    }
                     identity::write(disk, chain, key)
                 }
                 Ok(Record::Damaged) => check_seal().map(|()| identity::write(disk, chain, key))?,

@@ -112,7 +112,7 @@ impl Store {
     /// Nothing is written until the directory has been locked again.
     pub(crate) fn release_directory(&self) {
         let mut lock = locked(&self.lock);
-        if lock.take().is_some() {
+        if let Some(_released) = lock.take() {
             self.disk.set_locked(false);
             let is_away = self.disk.stat(".").is_err_and(|error| is_away(&error));
             let fault = if is_away { Fault::Away } else { Fault::Deleted };
@@ -161,7 +161,8 @@ impl Store {
     /// this process remembers and an older copy would lack.
     pub(crate) fn relock(&self) -> Result<(), Fault> {
         let mut lock = locked(&self.lock);
-        if lock.is_some() {
+        // The first lock is a step of opening, and the gate is shut until then.
+        if lock.is_some() || self.disk.is_locked() {
             return Ok(());
         }
         let (taken, was_there) = self.lock_again().map_err(|error| match error {

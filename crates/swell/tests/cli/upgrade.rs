@@ -175,5 +175,5 @@ fn directories_of_an_earlier_release_open_whole_after_one_coordinated_restart() 
     running.into_iter().for_each(stop);
 
     let downgrade = site.chain.0.command_of(&old, "run @0").output().unwrap();
-    assert!(String::from_utf8_lossy(&downgrade.stderr).contains("has format 4"));
+    assert!(String::from_utf8_lossy(&downgrade.stderr).contains("has format 5"));
 }

@@ -8,6 +8,7 @@ mod pins;
 mod proposers;
 mod rig;
 mod sets;
+mod terms;
 
 use std::sync::Arc;
 
