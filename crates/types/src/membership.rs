@@ -6,6 +6,7 @@
 
 mod calendar;
 mod proposers;
+mod trust;
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -16,6 +17,7 @@ use swell_codec::Layout;
 
 pub use self::calendar::Calendar;
 use self::proposers::Names;
+use crate::seam::Standing;
 use crate::{Config, Content, Epoch, IndexSet, Lanes, PeerId, PublicKey};
 use crate::{Slot, Time, Validator};
 
@@ -74,11 +76,9 @@ pub struct Membership {
     calendar: Calendar,
     least_step_back: Slot,
     slots_follow_clock: bool,
-    is_out_of_step: bool,
-    /// The first slot of an epoch that peers have shown to be theirs, although this node is out of step.
-    confirmed_epoch: Option<Slot>,
-    /// From this slot on, an honest validator has a set that this node lacks.
-    unknown_set_from: Option<Slot>,
+    standing: Standing,
+    /// Peers have named this node's validator sets for the slots up to this one.
+    named_until: Option<Slot>,
     /// This node's first turn beyond the near slots, once it has been looked for in this slot.
     far_turn: OnceLock<Option<Slot>>,
 }
@@ -103,9 +103,8 @@ impl Membership {
             calendar: config.calendar(),
             least_step_back: if config.slots_follow_clock { config.leeway() } else { 1 },
             slots_follow_clock: config.slots_follow_clock,
-            is_out_of_step: false,
-            confirmed_epoch: None,
-            unknown_set_from: None,
+            standing: Standing::default(),
+            named_until: None,
             far_turn: OnceLock::new(),
         }
     }
@@ -159,42 +158,6 @@ impl Membership {
     /// The first slot whose epoch has not expired.
     pub fn oldest_with_epoch(&self) -> Slot {
         self.oldest_slot().min(self.outrun.unwrap_or(Slot::MAX))
-    }
-
-    /// Whether peers have shown that the slot or the validator set here is not the network's.
-    pub fn is_out_of_step(&self) -> bool {
-        self.is_out_of_step
-    }
-
-    /// Whether a certificate may be made by this epoch's stakes. Out of step, they may be an old set's.
-    pub fn trusts_stakes(&self, epoch: &Epoch) -> bool {
-        !self.is_out_of_step || self.confirmed_epoch == Some(epoch.first_slot())
-    }
-
-    /// Names the epoch whose stakes are [trusted](Self::trusts_stakes) although this node is out of step.
-    pub fn set_confirmed_epoch(&mut self, first_slot: Option<Slot>) {
-        self.confirmed_epoch = first_slot;
-    }
-
-    /// True if peers have shown that `slot` belongs to a later set than this node has for it.
-    pub fn is_in_unknown_set(&self, slot: Slot) -> bool {
-        let own = self.epoch_of(slot).map(|epoch| epoch.first_slot());
-        self.unknown_set_from.is_some_and(|from| own < Some(from) && from <= slot)
-    }
-
-    /// Names the first slot that [is in an unknown set](Self::is_in_unknown_set).
-    pub fn set_unknown_set_from(&mut self, first_slot: Option<Slot>) {
-        self.unknown_set_from = first_slot;
-    }
-
-    /// True if a block of `slot` may be certified by the stakes of `epoch`, which is this node's set for it.
-    pub fn may_certify(&self, epoch: &Epoch, slot: Slot) -> bool {
-        self.trusts_stakes(epoch) && self.has_set(slot) && !self.is_in_unknown_set(slot)
-    }
-
-    /// Sets what [`is_out_of_step`](Self::is_out_of_step) returns.
-    pub fn set_out_of_step(&mut self, is_out_of_step: bool) {
-        self.is_out_of_step = is_out_of_step;
     }
 
     /// This node's key.

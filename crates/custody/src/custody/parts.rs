@@ -228,7 +228,7 @@ impl Parts {
                 _ => {}
             }
         }
-        let standing = cx.view.standing(cx.members);
+        let standing = self.monitor.standing(&cx.view, cx.members);
         if std::mem::replace(&mut self.standing, standing) != standing {
             cx.command(Command::Standing(standing));
         }

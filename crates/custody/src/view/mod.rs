@@ -4,6 +4,7 @@
 //! A follower polls its [`upstreams`], which pass on a validator's view. Both produce the same
 //! [`View`], so no other module knows the difference.
 
+mod past_sets;
 mod peers;
 mod relay;
 mod setup;
@@ -19,6 +20,7 @@ use swell_types::wire::Control;
 use swell_types::wire::lookup::{Lookup, Setup, Summary};
 use swell_types::{Config, Membership, RosterStatus, Slot, Time, quorum};
 
+use self::past_sets::PastSets;
 use self::peers::Peers;
 use self::upstreams::Upstreams;
 use crate::cx::Cx;
@@ -116,18 +118,6 @@ impl View {
     fn is_outvoted(&self) -> bool {
         self.rosters.outvoted || self.rosters.outvoted_on_settings
     }
-
-    /// What the live path and the signer need to know of this view.
-    pub fn standing(&self, members: &Membership) -> Standing {
-        let (is_behind, is_outvoted) = (self.is_behind(members), self.rosters.outvoted);
-        let confirmed_epoch = self.confirmed_epoch.filter(|_| is_behind || is_outvoted);
-        Standing {
-            is_behind,
-            is_outvoted,
-            confirmed_epoch,
-            unknown_set_from: self.unknown_set_from,
-        }
-    }
 }
 
 #[derive(Clone, Debug)]
@@ -142,6 +132,7 @@ pub struct Monitor {
     /// This node's own setup, as last sent to its links.
     setup: Setup,
     source: Source,
+    past_sets: PastSets,
     /// The summary that was current at the last event. Followers hear at once when its kind changes.
     summary: Summary,
     /// A follower waits for a poll that is asked at this time or later.
@@ -155,7 +146,27 @@ impl Monitor {
             0 => Source::Peers(Box::new(Peers::new(members, now))),
             count => Source::Upstreams(Box::new(Upstreams::new(count, members.key()))),
         };
-        Self { setup, source, summary: Summary::default(), follower_awaits_poll: None }
+        Self {
+            setup,
+            source,
+            past_sets: PastSets::default(),
+            summary: Summary::default(),
+            follower_awaits_poll: None,
+        }
+    }
+
+    /// What the live path and the signer need to know of the view.
+    pub fn standing(&self, view: &View, members: &Membership) -> Standing {
+        let (is_behind, is_outvoted) = (view.is_behind(members), view.rosters.outvoted);
+        let confirmed_epoch = view.confirmed_epoch.filter(|_| is_behind || is_outvoted);
+        Standing {
+            is_behind,
+            is_outvoted,
+            confirmed_epoch,
+            unknown_set_from: view.unknown_set_from,
+            missed_sets: self.past_sets.missed(),
+            is_set_named: view.is_sure_of_set(members) || confirmed_epoch.is_some(),
+        }
     }
 
     /// The first slot of each peer's current validator set.
@@ -173,6 +184,8 @@ impl Monitor {
         let waits = local.awaits_poll.filter(|&since| answered < Some(since));
         local.awaits_poll = waits.into_iter().chain(self.follower_awaits_poll).min();
 
+        // A peer must have the past sets before any answer that lets it catch up.
+        self.past_sets.on_report(cx, report);
         match report {
             Report::LinkUp(peer) if is_follower(*peer) => {
                 cx.send(*peer, Lookup::Setup { setup: self.setup.clone() });
@@ -210,6 +223,7 @@ impl Monitor {
 
     /// The slot, a proposer or a validator set has changed.
     pub fn on_chain(&mut self, cx: &mut Cx, local: Local) {
+        self.past_sets.on_chain(cx);
         let setup = setup::of(cx.config, cx.members);
         let has_new_setup = setup != self.setup;
         if has_new_setup {

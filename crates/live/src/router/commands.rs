@@ -51,9 +51,7 @@ impl Live {
             }
             Command::Standing(standing) => {
                 self.standing = standing;
-                self.peers.members.set_out_of_step(standing.is_behind || standing.is_outvoted);
-                self.peers.members.set_confirmed_epoch(standing.confirmed_epoch);
-                self.peers.members.set_unknown_set_from(standing.unknown_set_from);
+                self.peers.members.set_standing(standing);
             }
             Command::Evidence { answers, is_complete } => {
                 self.witnesses = super::publishing::Witnesses { answers, is_complete };

@@ -8,7 +8,7 @@ use swell_protocol::{
     AnyCertificate, BlockId, ChainId, Epoch, IndexSet, PublicKey, Slot, Threshold, live,
 };
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::Node;
 use super::get::RENEWAL;
@@ -17,8 +17,10 @@ use crate::clock::MAX_TIMEOUT;
 use crate::driver::Driver;
 use crate::error::Error;
 
-/// How often a call looks whether the block's header has come.
-const HEADER_POLL: Duration = Duration::from_millis(20);
+/// How often a call looks whether the block's header, or its peers' word on a set, has come.
+const POLL_GAP: Duration = Duration::from_millis(20);
+/// A check waits this long for peers to name the set. After a start, those that are up have done so by then.
+const SET_PATIENCE: Duration = Duration::from_secs(2);
 
 /// What a certificate has been found to show.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,7 +114,7 @@ impl Node {
                     }
                 }
                 Err(error) if error.is_transient() || matches!(error, Error::NoHeader) => {
-                    sleep_until(deadline.min(Instant::now() + HEADER_POLL)).await;
+                    sleep_until(deadline.min(Instant::now() + POLL_GAP)).await;
                     error
                 }
                 Err(error) => return Err(error),
@@ -123,14 +125,17 @@ impl Node {
         }
     }
 
-    /// Checks a certificate against this node's validator set for its slot.
+    /// Checks a certificate against this node's validator set for its slot. It gives [`Error::CatchingUp`]
+    /// until peers have named that set too, unless the set names its last slot.
     pub async fn verify_certificate(&self, certificate: AnyCertificate) -> Result<Verified, Error> {
         let slot = certificate.header().slot;
-        let (chain, epoch) = self
-            .ask(move |driver| {
-                Ok::<_, Error>((driver.swarm().live().chain(), epoch_of(driver, slot)?))
-            })
-            .await??;
+        let deadline = Instant::now() + SET_PATIENCE;
+        let (chain, epoch) = loop {
+            match self.ask(move |driver| known_set(driver, slot)).await? {
+                Err(Error::CatchingUp) if Instant::now() < deadline => sleep(POLL_GAP).await,
+                known => break known?,
+            }
+        };
         self.unattended(async move |node| {
             let permit = permit(&node.0.jobs.reading).await;
             Ok(run_blocking(&permit, move || Verified::of(&certificate, &chain, &epoch)).await??)
@@ -151,6 +156,12 @@ fn epoch_of(driver: &Driver, slot: Slot) -> Result<std::sync::Arc<Epoch>, Error>
         }
         Some(_) => Err(Error::CatchingUp),
     }
+}
+
+fn known_set(driver: &Driver, slot: Slot) -> Result<(ChainId, std::sync::Arc<Epoch>), Error> {
+    epoch_of(driver, slot)?;
+    let live = driver.swarm().live();
+    Ok((live.chain(), live.members().known_set(slot).ok_or(Error::CatchingUp)?.clone()))
 }
 
 /// Begins or prolongs the search for a certificate, and adds a client that waits for it.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use swell_node::*;
 
-use crate::common::{Cluster, PATIENCE, advance, block, key, ready};
+use crate::common::{Cluster, PATIENCE, advance, block, eventually, header_of, key, ready};
 
 /// The cluster's validators, of which one has every turn.
 fn led_by(cluster: &Cluster, first_slot: Slot, proposer: usize) -> ValidatorSet {
@@ -19,6 +19,88 @@ async fn give(nodes: &[Node], set: &ValidatorSet) {
     }
 }
 
+async fn certified(node: &Node, slot: Slot) -> AnyCertificate {
+    let mut root = None;
+    eventually(async || {
+        root = node.publish(slot, block(1, 5000)).await.ok().map(|it| it.root());
+        root.is_some()
+    })
+    .await;
+    node.certificate(root.unwrap(), Threshold::OneThird, PATIENCE).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_emptied_node_judges_no_certificate_until_peers_have_named_its_set() {
+    let cluster = Cluster::new(4);
+    let (nodes, second) = (cluster.start().await, led_by(&cluster, 10, 1));
+    give(&nodes, &second).await;
+    advance(&nodes, 10).await;
+    let certificate = certified(&nodes[1], 10).await;
+    for node in nodes {
+        node.shutdown().await;
+    }
+    std::fs::remove_dir_all(cluster.data_dir(3)).unwrap();
+    let start = |index| cluster.builder(index).slot(10).start().unwrap();
+    let emptied = start(3);
+    let verdict = emptied.verify_certificate(certificate.clone()).await;
+    assert!(matches!(verdict, Err(Error::CatchingUp)), "{verdict:?}");
+
+    // The wait ends with one of the four still down.
+    let _others = [1, 2].map(start);
+    emptied.set_validators(second).await.unwrap();
+    eventually(async || emptied.verify_certificate(certificate.clone()).await.is_ok()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_lacks_a_past_set_denies_nothing_of_its_slots_until_it_is_given() {
+    for names_last_slots in [false, true] {
+        let cluster = Cluster::new(4);
+        let [first, missed, third] = [0, 1, 2].map(|nth| {
+            let set = led_by(&cluster, 10 * nth, nth as usize);
+            if names_last_slots { set.ending_with(10 * nth + 9) } else { set }
+        });
+        let start = |index| cluster.builder_in(index, first.clone()).start().unwrap();
+        let mut nodes = Vec::from_iter((0..3).map(start));
+        give(&nodes, &missed).await;
+        advance(&nodes, 10).await;
+        let certificate = certified(&nodes[1], 10).await;
+        let root = certificate.header().id().root;
+        give(&nodes, &third).await;
+        advance(&nodes, 20).await;
+
+        nodes.push(start(3));
+        give(&nodes, &third).await;
+        advance(&nodes, 20).await;
+        ready(&nodes).await;
+        let verdict = nodes[3].verify_certificate(certificate.clone()).await;
+        assert!(verdict.as_ref().is_err_and(Error::is_transient), "{verdict:?}");
+        assert!(!matches!(nodes[3].header(root).await, Ok(None)));
+        let list = nodes[3].slot_blocks(10).await;
+        assert!(list.is_err() || list.unwrap().unwrap().blocks.len() == 1);
+        let fault = nodes[3].status().await.unwrap().store.fault;
+        assert!(fault.unwrap().contains("slot 10"));
+
+        give(&nodes, &missed).await;
+        eventually(async || nodes[3].verify_certificate(certificate.clone()).await.is_ok()).await;
+        eventually(async || matches!(nodes[3].header(root).await, Ok(Some(_)))).await;
+        assert_eq!(header_of(&nodes[3], Root::from_bytes([7; 32])).await, None);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_validators_word_on_a_past_set_causes_no_doubt() {
+    let cluster = Cluster::new(4);
+    let start = |index| {
+        let builder = cluster.builder(index).slot(20);
+        let builder = if index == 0 { builder.then(led_by(&cluster, 10, 0)) } else { builder };
+        builder.then(led_by(&cluster, 20, 1)).start().unwrap()
+    };
+    let nodes = Vec::from_iter((0..4).map(start));
+    ready(&nodes).await;
+    assert_eq!(header_of(&nodes[3], Root::from_bytes([7; 32])).await, None);
+    assert_eq!(nodes[3].status().await.unwrap().store.fault, None);
+}
+
 /// Validator 0 has every turn. It notes the furthest slot that it is asked about.
 #[derive(Debug, Default)]
 struct Watched(AtomicU64);
@@ -28,6 +110,22 @@ impl Schedule for Watched {
         self.0.fetch_max(slot, Relaxed);
         Some(0)
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_lacks_its_computed_set_is_not_ready_until_it_is_given() {
+    let cluster = Cluster::new(1);
+    let computed = led_by(&cluster, 10, 0).taking(Turns::Computed(Arc::new(Watched::default())));
+    let nodes = cluster.start().await;
+    give(&nodes, &computed).await;
+    for node in nodes {
+        node.shutdown().await;
+    }
+    let nodes = cluster.start().await;
+    advance(&nodes, 10).await;
+    assert!(!nodes[0].status().await.unwrap().swarm.ready);
+    give(&nodes, &computed).await;
+    ready(&nodes).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

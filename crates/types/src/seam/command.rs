@@ -103,4 +103,8 @@ pub struct Standing {
     pub confirmed_epoch: Option<Slot>,
     /// From this slot on, an honest validator has a set that this node lacks.
     pub unknown_set_from: Option<Slot>,
+    /// Where the first and the last begin of the past sets that an honest validator has, and this node lacks.
+    pub missed_sets: Option<[Slot; 2]>,
+    /// True while the peers that would know of another set are within reach, and have named this node's.
+    pub is_set_named: bool,
 }

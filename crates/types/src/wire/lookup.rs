@@ -31,8 +31,13 @@ wire_enum! {
         9 => WantCertificate { root: Root, first: u32 },
         /// Consecutive receipts of a certificate.
         10 => Certificate { header: Box<Header>, first: u32, receipts: List<Receipt, RECEIPTS_PER_PAGE> },
+        /// The first slots of the sender's validator sets that are over and still retained. Each is sent once on a link.
+        12 => PastSets { first_slots: List<Slot, PAST_SETS_PER_MESSAGE> },
     }
 }
+
+/// So many first slots fit one short packet.
+pub const PAST_SETS_PER_MESSAGE: usize = 128;
 
 /// A [`Setup`] lists the current validator set, and as many coming ones as a node takes.
 pub const MAX_LISTED_SETS: usize = 17;

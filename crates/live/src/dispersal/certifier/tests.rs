@@ -3,6 +3,7 @@ use crate::Validator;
 use crate::dispersal::asker::{REPEATS, RETRY};
 use crate::dispersal::{Dispersal, LIFETIME};
 use crate::fixture::*;
+use crate::seam::Standing;
 use crate::wire::Message;
 
 /// A proposer that has just published.
@@ -244,7 +245,8 @@ fn a_proposer_that_has_lost_its_slot_to_a_late_epoch_certifies_nothing() {
 fn a_proposer_certifies_nothing_in_a_later_set_that_peers_have_shown() {
     for (first_slot, count) in [(MY_SLOT, 0), (MY_SLOT + 1, 1)] {
         let mut rig = Rig::new(validators(0..4), 3);
-        rig.world.peers.members.set_unknown_set_from(Some(first_slot));
+        let standing = Standing { unknown_set_from: Some(first_slot), ..Standing::default() };
+        rig.world.peers.members.set_standing(standing);
         assert_eq!((1..=3).flat_map(|peer| certificates(&rig.sign(peer))).count(), count);
     }
 }
@@ -275,7 +277,7 @@ fn known_issue_w1_a_node_that_nobody_outvotes_certifies_by_an_old_set() {
 #[should_panic(expected = "there is no certificate")]
 fn known_issue_w1_a_node_that_is_behind_certifies_with_over_half_of_the_stake() {
     let mut rig = Rig::new(validators(0..9), 5);
-    rig.world.peers.members.set_out_of_step(true);
+    rig.world.peers.members.set_standing(Standing { is_behind: true, ..Standing::default() });
     let at_once = (1..=5).flat_map(|peer| certificates(&rig.sign(peer))).count();
     assert!(at_once + certificates(&rig.tend_at(PATIENCE)).len() == 1, "there is no certificate");
 }

@@ -20,7 +20,13 @@ impl Driver {
     pub fn lacks_retained_set(&self) -> bool {
         let now = self.swarm().slot();
         let is_lacking = |first_slot| self.sets.is_lacking(&self.addresses, first_slot);
-        self.lacks_set(now) || self.sets.near(now, 0).into_iter().any(is_lacking)
+        self.lacks_set(now)
+            || self.missed_sets().is_some()
+            || self.sets.near(now, 0).into_iter().any(is_lacking)
+    }
+
+    fn missed_sets(&self) -> Option<[Slot; 2]> {
+        self.swarm().live().members().missed_sets()
     }
 
     /// Whether two sets were given for the current slot.
@@ -36,7 +42,13 @@ impl Driver {
 
     /// What to tell the operator, if anything is wrong with the sets.
     pub fn fault_of_sets(&self) -> Option<String> {
-        self.sets.fault(&self.addresses, self.swarm().slot(), self.is_slot_a_guess())
+        let missed = self.missed_sets().map(|[first, _]| {
+            format!(
+                "this node lacks its peers' validator set of slot {first}, so it calls no block \
+                 missing; give it the sets of all retained slots"
+            )
+        });
+        self.sets.fault(&self.addresses, self.swarm().slot(), self.is_slot_a_guess()).or(missed)
     }
 
     /// A start that guesses its slot may be far behind, until the chain speaks.
@@ -105,6 +117,7 @@ impl Driver {
                 let may_be_left_out = source == Source::Roster
                     || self.sets.ended_before(&self.addresses, slot).is_some()
                     || self.has_gap_from(slot)
+                    || self.missed_sets().is_some_and(|[_, last]| slot <= last)
                     || self.was_over_at_start(slot);
                 self.sets.check_order(slot, may_be_left_out)?;
                 self.sets.check_overlap(&self.addresses, &set)?;

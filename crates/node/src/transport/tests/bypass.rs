@@ -254,11 +254,13 @@ fn a_sealed_datagram_is_taken_a_few_seconds_late_and_never_much_later() {
         let (packets, first) = (burst(20, CHUNK_BYTES), address(0, false));
         let held = send(&mut network, &packets, false);
         network.lose_flying();
-        network.run(ms(1000 * seconds));
-        // This goes through QUIC, and could give an alias another meaning.
-        send(&mut network, &packets[..1], false);
-        network.run(ms(100));
-        assert_eq!(network.take_heard(1).len(), 1);
+        for _ in 0..seconds {
+            // The link goes on through QUIC.
+            network.run(ms(900));
+            [(0, 1), (1, 0)].into_iter().for_each(|(from, to)| network.send(from, to, &packets[0]));
+            network.run(ms(100));
+            assert_eq!(network.take_heard(1).len(), 1);
+        }
         held.into_iter().for_each(|datagram| network.inject(first, 1, datagram));
         network.run(ms(100));
         let expected = if is_taken { heard(0, &packets) } else { Vec::new() };

@@ -1,0 +1,124 @@
+//! Finds the validator sets that are over, still retained, and missing at this node.
+//!
+//! A setup lists only the current set and later ones. So peers also tell each other where their past sets begin.
+//! Without that, a node that has missed one would judge its slots by the set before it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use swell_types::seam::Report;
+use swell_types::wire::lookup::{Lookup, PAST_SETS_PER_MESSAGE};
+use swell_types::wire::{Control, List};
+use swell_types::{IndexSet, Membership, PeerId, Slot};
+
+use crate::cx::Cx;
+use crate::links::is_follower;
+
+/// So many of one peer's sets are noted. The first and the last always are, so this node then doubts all between.
+const MAX_LACKED: usize = 64;
+
+/// What one peer has said. It outlasts the link, and is replaced by the next link's first word.
+#[derive(Clone, Debug, Default)]
+struct Word {
+    /// The first slots of the peer's sets that this node lacks.
+    lacked: BTreeSet<Slot>,
+    is_outdated: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct PastSets {
+    /// This node's own past sets, which every link has been told.
+    own: Vec<Slot>,
+    /// One for each admitted validator or upstream at most.
+    words: BTreeMap<PeerId, Word>,
+    missed: Option<[Slot; 2]>,
+}
+
+/// True if a set that begins here is missing, and may have a retained or future slot. No node
+/// takes a set from before its first.
+fn is_lacked(members: &Membership, first_slot: Slot) -> bool {
+    first_slot > members.epochs()[0].first_slot() && !members.has_epoch(first_slot)
+}
+
+fn tell(cx: &mut Cx, peer: PeerId, first_slots: &[Slot]) {
+    for page in first_slots.chunks(PAST_SETS_PER_MESSAGE) {
+        cx.send(peer, Lookup::PastSets { first_slots: List(page.to_vec()) });
+    }
+}
+
+impl PastSets {
+    /// Where the first and the last of the missing sets begin.
+    pub fn missed(&self) -> Option<[Slot; 2]> {
+        self.missed
+    }
+
+    pub fn on_report(&mut self, cx: &mut Cx, report: &Report) {
+        match report {
+            Report::LinkUp(peer) => {
+                self.words.entry(*peer).and_modify(|word| word.is_outdated = true);
+                tell(cx, *peer, &self.own);
+            }
+            Report::Message(peer, message) if !is_follower(*peer) => match &**message {
+                Control::Lookup { message: Lookup::PastSets { first_slots } } => {
+                    self.on_named(cx, *peer, first_slots.0.iter().copied());
+                }
+                Control::Lookup { message: Lookup::Setup { setup } } => {
+                    self.on_named(cx, *peer, setup.sets.0.iter().map(|set| set.0));
+                }
+                _ => {}
+            },
+            Report::LinkDown(_) if cx.is_follower() => self.review(cx),
+            _ => {}
+        }
+    }
+
+    fn on_named(&mut self, cx: &Cx, peer: PeerId, first_slots: impl Iterator<Item = Slot>) {
+        let word = self.words.entry(peer).or_default();
+        let was_empty = word.lacked.is_empty();
+        if word.is_outdated {
+            *word = Word::default();
+        }
+        word.lacked.extend(first_slots.filter(|&first_slot| is_lacked(cx.members, first_slot)));
+        while word.lacked.len() > MAX_LACKED
+            && let Some(&second) = word.lacked.iter().nth(1)
+        {
+            word.lacked.remove(&second);
+        }
+        if !(was_empty && word.lacked.is_empty()) || cx.is_follower() {
+            self.review(cx);
+        }
+    }
+
+    /// The slot or a validator set has changed.
+    pub fn on_chain(&mut self, cx: &mut Cx) {
+        let (members, current) = (cx.members, cx.members.current_epoch().first_slot());
+        let first_slots = members.epochs().iter().map(|epoch| epoch.first_slot());
+        let own = Vec::from_iter(first_slots.take_while(|&first_slot| first_slot < current));
+        let new =
+            Vec::from_iter(own.iter().copied().filter(|it| self.own.binary_search(it).is_err()));
+        for link in &cx.links.all {
+            tell(cx, link.peer, &new);
+        }
+        self.own = own;
+        self.words.retain(|&peer, word| {
+            word.lacked.retain(|&first_slot| is_lacked(members, first_slot));
+            cx.is_follower() || (!word.lacked.is_empty() && members.admits(peer))
+        });
+        self.review(cx);
+    }
+
+    fn review(&mut self, cx: &Cx) {
+        let current = cx.members.current_epoch().first_slot();
+        let spans = self.words.iter().filter_map(|(&peer, word)| {
+            let mut past = word.lacked.range(..current);
+            Some((peer, [*past.clone().next()?, *past.next_back()?]))
+        });
+        let peers = IndexSet::from_iter(spans.clone().map(|(peer, _)| peer.0));
+        let include_honest = match cx.is_follower() {
+            true => self.words.keys().all(|&it| peers.contains(it.0) || cx.link(it).is_none()),
+            false => cx.quorum.includes_honest(&peers),
+        };
+        // Liars can widen the span, but only while a set is really missing.
+        let span = spans.map(|it| it.1).reduce(|a, b| [a[0].min(b[0]), a[1].max(b[1])]);
+        self.missed = span.filter(|_| include_honest);
+    }
+}

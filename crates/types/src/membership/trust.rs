@@ -1,0 +1,57 @@
+//! Whether this node's validator set for a slot is the network's.
+//!
+//! A node can miss a set, and then takes the one before it for that set's slots. Only its peers can tell it so,
+//! and custody sums up their word as a [`Standing`].
+
+use super::Membership;
+use crate::seam::Standing;
+use crate::{Epoch, Slot};
+
+impl Membership {
+    /// Takes what peers have shown of this node's slot and validator sets.
+    pub fn set_standing(&mut self, standing: Standing) {
+        self.named_until = match standing.is_set_named {
+            true => Some(Slot::MAX),
+            false => self.named_until.min(Some(self.slot)),
+        };
+        self.standing = standing;
+    }
+
+    /// True if peers have shown that the slot or the validator set here is not the network's.
+    pub fn is_out_of_step(&self) -> bool {
+        self.standing.is_behind || self.standing.is_outvoted
+    }
+
+    /// False if this node is out of step, and no quorum still uses this epoch.
+    pub fn trusts_stakes(&self, epoch: &Epoch) -> bool {
+        !self.is_out_of_step() || self.standing.confirmed_epoch == Some(epoch.first_slot())
+    }
+
+    /// Where the first and the last begin of the retained sets that are over, and that this node was never given.
+    pub fn missed_sets(&self) -> Option<[Slot; 2]> {
+        self.standing.missed_sets
+    }
+
+    /// True if peers have shown that `slot` may belong to a later set than this node has for it.
+    pub fn is_in_unknown_set(&self, slot: Slot) -> bool {
+        let own = self.epoch_of(slot).map(|epoch| epoch.first_slot());
+        let coming = self.standing.unknown_set_from.map(|first| [first; 2]);
+        let mut unknown = coming.into_iter().chain(self.standing.missed_sets);
+        unknown.any(|[first, last]| first <= slot && own < Some(last))
+    }
+
+    /// True if a block of `slot` may be certified by the stakes of `epoch`, which is this node's set for it.
+    /// Each signer names its own set, so it is enough that nothing is known against this one.
+    pub fn may_certify(&self, epoch: &Epoch, slot: Slot) -> bool {
+        self.trusts_stakes(epoch) && self.has_set(slot) && !self.is_in_unknown_set(slot)
+    }
+
+    /// The validator set of `slot`, if peers have named it, or its last slot leaves room for no other.
+    /// Only such a set can show that another node's certificate is true or forged.
+    pub fn known_set(&self, slot: Slot) -> Option<&std::sync::Arc<Epoch>> {
+        self.schedule_of(slot).filter(|epoch| {
+            self.may_certify(epoch, slot)
+                && (epoch.last_slot().is_some() || Some(slot) <= self.named_until)
+        })
+    }
+}
