@@ -77,7 +77,7 @@ pub fn exchange(host: &mut impl Host) -> bool {
 }
 
 /// Asks whether a block may be published. The cap on the upload counts from the first time that the
-/// answer is yes, or that it soon may be.
+/// answer is yes, or that it soon may be. It will not soon be at a node whose dials that cap would hold up.
 pub fn may_publish(
     host: &mut impl Host,
     slot: Slot,
@@ -88,7 +88,7 @@ pub fn may_publish(
     transmit(host);
     let swarm = host.engine().0.swarm();
     let answer = swarm.may_publish(swarm.now(), slot, block_bytes, root);
-    if let Ok(()) | Err(PublishError::CatchingUp) = answer {
+    if answer.is_ok() || (answer == Err(PublishError::CatchingUp) && !swarm.must_dial_to_sign()) {
         handle(host, Input::Live(live::Input::Publishing { slot, block_bytes }));
     }
     answer

@@ -71,6 +71,8 @@ pub enum Input {
         /// True if the disk may have more.
         is_unread: bool,
     },
+    /// The spans on the disk may lack headers of this slot and of earlier ones, as after an [`Output::Missed`].
+    Missed(Slot),
 }
 
 impl From<live::Input> for Input {
@@ -101,6 +103,8 @@ pub enum Output {
     /// Keep these spans of other validators' signatures. They cover all earlier ones, and must be synced
     /// before a later [`Delete`](custody::DiskJob::Delete) removes a file.
     Witnessed(Vec<Span>),
+    /// Keep that those spans may lack headers of this slot, and of earlier ones.
+    Missed(Slot),
     /// Send a beacon to this peer, outside its link.
     Beacon(PeerId, Box<Beacon>),
     /// The outcome of [`Supply`](custody::Input::Supply).

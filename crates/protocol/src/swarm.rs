@@ -75,7 +75,7 @@ impl Swarm {
     fn release_items(&mut self) {
         let (now, signer, keeper) = (self.now, &self.signer, self.custody.keeper());
         self.live.release_items(now, |members, slot| {
-            signer.may_sign(now, members, slot, None).is_ok() && !keeper.status().draining
+            signer.will_sign(now, members, slot) && !keeper.status().draining
         });
     }
 
@@ -117,6 +117,10 @@ impl Swarm {
                 self.outputs.push_back(Output::Expire(admitted));
                 Output::Prune(self.live.members().held_from().min(admitted))
             }
+            // The process has yielded to its twin during the save.
+            custody::Output::Supplied(root, Ok(())) if self.signer.is_spare() => {
+                Output::Supplied(root, Err(custody::SupplyError::Standby))
+            }
             custody::Output::Supplied(root, result) => Output::Supplied(root, result),
             custody::Output::Recorded(root) => Output::Recorded(root),
             custody::Output::Answer(root, answer) => Output::Answer(root, answer),
@@ -135,6 +139,7 @@ impl Swarm {
             }
             signing::Output::Twin => self.custody.on_twin(self.now, self.live.members()),
             signing::Output::Witnessed(spans) => self.outputs.push_back(Output::Witnessed(spans)),
+            signing::Output::Missed(slot) => self.outputs.push_back(Output::Missed(slot)),
             signing::Output::Beacon(peer, beacon) => {
                 self.outputs.push_back(Output::Beacon(peer, beacon))
             }
@@ -166,7 +171,7 @@ impl Engine for Swarm {
                 let has_changed = self.live.add_epoch(now, epoch);
                 self.on_chain(has_changed);
             }
-            Input::Custody(custody::Input::Supply(block)) if self.is_standby() => {
+            Input::Custody(custody::Input::Supply(block)) if self.signer.is_spare() => {
                 let refusal = Err(custody::SupplyError::Standby);
                 self.outputs.push_back(Output::Supplied(block.commitment().root(), refusal));
             }
@@ -179,6 +184,7 @@ impl Engine for Swarm {
             Input::Beacon(peer, beacon) => {
                 self.signer.on_beacon(now, self.live.members(), peer, beacon.as_deref());
             }
+            Input::Missed(slot) => self.signer.on_missed(slot),
             Input::Witnessed { spans, is_unread } => {
                 self.signer.on_read(self.live.members(), &spans, is_unread);
             }

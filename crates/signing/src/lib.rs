@@ -8,21 +8,27 @@
 //! |---|---|
 //! | `signer` | the rule |
 //! | `inquiry` | asks peers what this key has signed, after every start |
+//! | `start` | gives up the slots that an earlier process could have signed by the clock |
 //! | `twins` | decides which of two processes with one key signs |
+//! | `voters`, `votes` | leave each slot to one of those processes at most |
 //! | `witness` | answers and relays other validators' questions |
 //! | `records` | what every key has signed, in bounded space |
 
 mod inquiry;
 mod records;
 mod signer;
+mod slots;
+mod start;
 mod twins;
+mod voters;
+mod votes;
 mod witness;
 
 use std::collections::{BTreeSet, VecDeque};
 
 use swell_types::seam::Command;
 use swell_types::wire::signing::{Beacon, Signing};
-use swell_types::{Config, Membership, PeerId, Span, Time};
+use swell_types::{Config, Membership, PeerId, Slot, Span, Time};
 
 pub use signer::Signer;
 pub use twins::{BEACON_GAP, TAKEOVER_SILENCE};
@@ -34,6 +40,8 @@ pub enum Output {
     Live(Command),
     /// Keep these spans of validators' signatures on disk. They cover all earlier ones.
     Witnessed(Vec<Span>),
+    /// Keep on disk that those spans may lack headers of this slot, and of earlier ones.
+    Missed(Slot),
     /// Give this beacon to a peer, which passes it to any other process with this node's key.
     Beacon(PeerId, Box<Beacon>),
     /// Another process with this key may have confirmed blocks, which custody must now look for.

@@ -14,7 +14,10 @@ use swell_types::{
 };
 
 use crate::inquiry::Inquiry;
-use crate::twins::{self, Heartbeat, LEASE, LONGEST_PAUSE, Reaction};
+use crate::slots::{coming_turns, could_sign};
+use crate::start::Start;
+use crate::twins::{self, Echoes, Heartbeat, LEASE, LONGEST_PAUSE, Reaction, TAKEOVER_SILENCE};
+use crate::votes::Votes;
 use crate::witness::Witness;
 use crate::{Cx, Output};
 
@@ -35,6 +38,10 @@ pub struct Signer {
     ran_at: Time,
     /// Present once this process has heard of a twin.
     heartbeat: Option<Heartbeat>,
+    echoes: Echoes,
+    votes: Votes,
+    start: Start,
+    is_spare: bool,
     /// True until this process has been ready, or has found a signature that its disk does not know.
     is_new: bool,
     standing: Standing,
@@ -84,6 +91,10 @@ impl Signer {
             inquired_at: now,
             ran_at: now,
             heartbeat: None,
+            echoes: Echoes::default(),
+            votes: Votes::default(),
+            start: Start::new(members),
+            is_spare: false,
             is_new: true,
             standing: Standing::default(),
             own: BTreeMap::new(),
@@ -93,7 +104,7 @@ impl Signer {
         }
     }
 
-    /// Checks everything but the guard, for a header with this root or, with no root, for a blob.
+    /// Checks everything but the guard, for a block or a stream, with its root if that is known.
     /// `now` must be the present, since the process may have been paused.
     pub fn may_sign(
         &self,
@@ -108,13 +119,31 @@ impl Signer {
         } else if self.is_standby(now) {
             return Err(PublishError::Standby);
         }
-        let is_in_step = !self.standing.is_behind && !self.standing.is_outvoted;
-        let is_free = self.inquiry(now).is_some_and(|inquiry| match signed {
-            Some(_) => inquiry.is_over(),
-            None => inquiry.clears(slot, members, self.config.has_had_peers),
-        });
-        let may_sign = is_in_step && members.has_set(slot) && is_free;
+        let may_sign = self.will_sign(now, members, slot)
+            && (signed.is_some() || self.votes.give(slot, members));
         may_sign.then_some(()).ok_or(PublishError::CatchingUp)
+    }
+
+    /// True if this process [may sign](Self::may_sign) a slot, or will when its time has come.
+    pub fn will_sign(&self, now: Time, members: &Membership, slot: Slot) -> bool {
+        let is_in_step = !self.standing.is_behind && !self.standing.is_outvoted;
+        let is_free = self.inquiry(now).is_some_and(|inquiry| match self.signed(slot) {
+            Some(_) => inquiry.is_over(),
+            None => inquiry.clears(slot, members) && !self.withholds(inquiry, members, slot),
+        });
+        is_in_step && members.has_set(slot) && !members.is_in_unknown_set(slot) && is_free
+    }
+
+    /// True if a slot has a block, or another process may have signed one that no peer has shown.
+    pub fn is_used(&self, members: &Membership, slot: Slot) -> bool {
+        self.signed(slot).is_some()
+            || (could_sign(members.slot(), slot, members)
+                && matches!(&self.state, State::Inquiring(it) if self.withholds(it, members, slot)))
+    }
+
+    fn withholds(&self, inquiry: &Inquiry, members: &Membership, slot: Slot) -> bool {
+        self.start.withholds(slot, inquiry, members, &self.config)
+            || !self.votes.will_give(slot, members)
     }
 
     /// The inquiry, unless a pause or an outage has made its evidence stale.
@@ -131,8 +160,30 @@ impl Signer {
     }
 
     /// True once the wait for evidence is over, unless this process stands by.
-    pub fn is_ready(&self, now: Time) -> bool {
-        matches!(self.state, State::Follower) || self.inquiry(now).is_some_and(Inquiry::is_over)
+    pub fn has_evidence(&self, now: Time) -> bool {
+        self.inquiry(now).is_some_and(Inquiry::is_over)
+    }
+
+    /// True once this process [has its evidence](Self::has_evidence), and its voters if it needs them. By the clock it
+    /// also waits until the turns that it withholds have passed. A chain that tells its slots may be waiting for this node.
+    pub fn is_ready(&self, now: Time, members: &Membership) -> bool {
+        let Some(inquiry) = self.inquiry(now) else { return matches!(self.state, State::Follower) };
+        let is_lost = |slot| self.signed(slot).is_none() && self.withholds(inquiry, members, slot);
+        inquiry.is_over()
+            && self.votes.are_held(members)
+            && !(members.follows_clock()
+                && self.withholds(inquiry, members, members.slot())
+                && coming_turns(members).any(is_lost))
+    }
+
+    /// True if this process must dial more witnesses than it could afford to under the proposer's cap.
+    pub fn needs_many_dials(&self, now: Time) -> bool {
+        self.inquiry(now).is_some_and(|inquiry| inquiry.needs_many_dials(now))
+    }
+
+    /// True from when this process yields to a twin until it has taken over. Peers cannot count on reaching it.
+    pub fn is_spare(&self) -> bool {
+        self.is_spare
     }
 
     /// True while this process yields to another with the same key.
@@ -149,11 +200,15 @@ impl Signer {
         match report {
             &Report::LinkUp(peer) if FollowerId::of(peer).is_none() => {
                 self.linked.insert(peer);
+                self.votes.on_link(peer);
                 if let State::Inquiring(inquiry) = &mut self.state {
                     inquiry.on_link_up(cx!(self, now, members), peer);
                 }
             }
-            Report::LinkDown(peer) => _ = self.linked.remove(peer),
+            &Report::LinkDown(peer) => {
+                self.linked.remove(&peer);
+                self.votes.on_link(peer);
+            }
             Report::Tick(links) => self.on_tick(now, members, links),
             Report::Header(header) => self.on_header(now, members, **header),
             Report::Late(_) => self.witness.records.on_late_block(now),
@@ -167,12 +222,14 @@ impl Signer {
     }
 
     /// Begins a new inquiry if a twin may have signed: after a pause or an outage, and when a lease has run out.
+    /// A process that has asked nobody does so once it has somebody to ask.
     fn wake(&mut self, now: Time, members: &Membership) {
         match self.state {
             State::Standby { until } if until <= now => {
                 self.witness.running_since = now;
                 self.inquire(now, members);
             }
+            State::Inquiring(ref it) if it.has_missed_peers(members) => self.inquire(now, members),
             State::Inquiring(_) if self.inquiry(now).is_none() => self.inquire(now, members),
             _ => {}
         }
@@ -183,20 +240,41 @@ impl Signer {
         let mut inquiry = Inquiry::new(now, members, self.rng.random());
         let is_unheard = self.heartbeat.as_ref().is_some_and(|it| it.has_lapsed(now));
         inquiry.needs = match &self.state {
-            State::Inquiring(last) if now - self.ran_at < LEASE && !is_unheard => last.needs,
+            State::Inquiring(last) if last.is_alone() => Continuity::None,
+            State::Inquiring(last) if now - self.ran_at < LEASE && !is_unheard => {
+                inquiry.follows_short_pause =
+                    now - self.ran_at >= LONGEST_PAUSE && last.clears(members.slot(), members);
+                last.needs
+            }
             State::Inquiring(last) => last.needs.max(Continuity::Running),
             _ => Continuity::Linked,
         };
         self.state = State::Inquiring(inquiry.into());
         self.inquired_at = now;
-        self.outputs.extend(self.heartbeat.is_some().then_some(Output::Twin));
+        if self.heartbeat.is_some() {
+            self.outputs.push_back(Output::Twin);
+            self.witness.on_replaceable(self.ran_at + TAKEOVER_SILENCE);
+            self.votes.on_absence();
+        }
         self.review(now, members);
     }
 
     fn review(&mut self, now: Time, members: &Membership) {
-        if let State::Inquiring(inquiry) = &mut self.state {
-            inquiry.review(cx!(self, now, members), !self.witness.records.is_empty());
-            self.is_new &= !inquiry.is_over();
+        let State::Inquiring(inquiry) = &mut self.state else { return };
+        let (start, own) = (&mut self.start, &self.own);
+        let is_lost = |slot: &Slot| {
+            !own.contains_key(slot) && start.withholds(*slot, inquiry, members, &self.config)
+        };
+        let can_be_freed = start.is_recent(members) && start.awaits_everybody();
+        let turn = can_be_freed.then(|| coming_turns(members).find(is_lost)).flatten();
+        let cx = cx!(self, now, members);
+        inquiry.review(cx, !self.witness.records.is_empty(), turn);
+        start.review(inquiry, members);
+        self.votes.ask(cx, |slot| own.contains_key(&slot));
+        self.is_new &= !inquiry.is_over() || inquiry.is_alone();
+        if inquiry.is_over() && self.votes.are_held(members) {
+            self.is_spare = false;
+            inquiry.start().into_iter().for_each(|start| self.witness.on_active(cx, start));
         }
     }
 
@@ -205,6 +283,7 @@ impl Signer {
         self.review(now, members);
         if let State::Inquiring(inquiry) = &mut self.state {
             inquiry.reach_out(cx!(self, now, members), links, &mut self.rng);
+            self.votes.on_tick(cx!(self, now, members), links);
             if let Some(heartbeat) = &mut self.heartbeat {
                 heartbeat.on_tick(cx!(self, now, members), links, &mut self.rng);
             }
@@ -235,6 +314,9 @@ impl Signer {
             }
             Signing::Answer { testimony } => {
                 self.heartbeat.iter_mut().for_each(|it| it.on_answer(testimony.nonce));
+                if matches!(self.state, State::Inquiring(_)) {
+                    self.votes.on_answer(peer, testimony.slot, members);
+                }
                 if let State::Inquiring(inquiry) = &mut self.state
                     && inquiry.take_question(peer, peer, testimony.nonce)
                 {
@@ -260,7 +342,11 @@ impl Signer {
             }
         }
         let newest = said.spans.0.iter().map(|(_, last)| last.slot).max();
+        let is_emptied = !self.config.has_run && said.has_seen_blocks;
         if let State::Inquiring(inquiry) = &mut self.state {
+            if is_emptied || newest > self.config.last_signed {
+                self.start.on_stale_disk();
+            }
             // Another process may have made that signature. If it is still active, it must first dial restarted peers.
             if said.has_restarted
                 && newest > self.config.last_recorded
@@ -292,30 +378,54 @@ impl Signer {
         let sent = Moment { process: self.process, nanos: now.as_nanos() };
         let rank = match self.state {
             State::Standby { .. } => Rank::Standby,
-            _ if self.is_ready(now) => Rank::Active,
+            _ if self.has_evidence(now) => Rank::Active,
             _ => Rank::Starting,
         };
         let twin = twin.map(|beacon| &beacon.presence);
         if twin.is_some_and(|twin| twin.sent.process != self.process) {
             self.heartbeat.get_or_insert_with(|| Heartbeat::new(now));
         }
-        match twin.map_or(Reaction::Reply, |it| twins::react(sent, rank, self.inquired_at, it)) {
-            Reaction::Ignore => {}
-            Reaction::Inquire => self.inquire(now, members),
-            Reaction::Yield(until) => self.stand_by(until),
-            Reaction::Reply => {
-                let presence = Presence { sent, rank, echo: twin.map(|twin| twin.sent) };
-                let beacon = Beacon::sign(&self.config.chain, &self.config.key, presence);
-                self.outputs.push_back(Output::Beacon(peer, beacon.into()));
+        // Only an echo shows that a twin lives. Any peer could repeat a beacon of an earlier process.
+        if twin.is_some_and(|twin| twins::is_echo_of(twin, self.process)) {
+            self.votes.on_twin(members);
+        }
+        let react = |twin| twins::react(sent, rank, self.inquired_at, twin);
+        let reply = match twin.map_or(Reaction::Reply, react) {
+            Reaction::Ignore => None,
+            Reaction::Reply => Some(rank),
+            Reaction::Inquire => {
+                self.on_active_twin(now);
+                self.inquire(now, members);
+                None
             }
+            Reaction::Yield(until) => {
+                self.stand_by(now, until);
+                let is_due = twin.is_some_and(|twin| self.echoes.take(twin.sent.process));
+                // A winner must know that the loser has been signing.
+                is_due.then_some(if rank == Rank::Active { rank } else { Rank::Standby })
+            }
+        };
+        if let Some(rank) = reply {
+            let presence = Presence { sent, rank, echo: twin.map(|twin| twin.sent) };
+            let beacon = Beacon::sign(&self.config.chain, &self.config.key, presence);
+            self.outputs.push_back(Output::Beacon(peer, beacon.into()));
         }
     }
 
-    fn stand_by(&mut self, lease_end: Time) {
+    /// A twin may have signed any slot so far, and may have signed receipts for others' blocks.
+    fn on_active_twin(&mut self, now: Time) {
+        self.votes.forfeit();
+        self.witness.on_replaceable(now);
+    }
+
+    fn stand_by(&mut self, now: Time, lease_end: Time) {
+        self.on_active_twin(now);
+        self.is_spare = true;
         if let State::Standby { until } = &mut self.state {
             *until = lease_end.max(*until);
         } else {
             self.state = State::Standby { until: lease_end };
+            self.echoes = Echoes::default();
         }
     }
 
@@ -346,6 +456,7 @@ impl Signer {
         let mut held = members.expired_since(0).iter().chain(members.epochs());
         self.config.has_had_peers |= held
             .any(|epoch| epoch.first_slot() <= members.slot() && members.count_others(epoch) > 0);
+        self.votes.on_chain(members);
         self.wake(now, members);
         self.review(now, members);
     }
@@ -360,6 +471,11 @@ impl Signer {
         spans.iter().for_each(|&span| self.witness.records.insert(span, members.slot()));
         self.witness.has_unread_records = is_unread;
         self.witness.has_restarted |= !spans.is_empty();
+    }
+
+    /// Takes what the disk has of [`Output::Missed`].
+    pub fn on_missed(&mut self, slot: Slot) {
+        self.witness.missed = self.witness.missed.max(Some(slot));
     }
 
     /// True while custody, which also has headers, is partly unread.

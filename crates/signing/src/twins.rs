@@ -33,6 +33,9 @@ pub(crate) const LEASE: Duration = Duration::from_secs(3);
 const HEARTBEAT_LEASE: Duration = Duration::from_millis(1250);
 /// So many links are asked at each tick.
 const HEARTBEAT_PEERS: usize = 2;
+/// A process that has yielded answers so many of a winner's beacons, and then one in every [`ECHO_INTERVAL`].
+const FIRST_ECHOES: u32 = 4;
+const ECHO_INTERVAL: u32 = 16;
 
 /// Shows a process that knows of a twin that its peers can still hear it.
 #[derive(Clone, Debug)]
@@ -66,6 +69,28 @@ impl Heartbeat {
             self.lease_end = self.lease_end.max(at + HEARTBEAT_LEASE);
         }
     }
+}
+
+/// Counts the replies of a process that has yielded. A winner that has restarted has no other proof of it.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Echoes {
+    winner: [u8; 16],
+    count: u32,
+}
+
+impl Echoes {
+    /// True for the first few beacons of each winner, and for some later ones.
+    pub fn take(&mut self, winner: [u8; 16]) -> bool {
+        let count = if winner == self.winner { self.count.saturating_add(1) } else { 1 };
+        *self = Self { winner, count };
+        // Any of them may be lost, and the peers' allowances do not pay for a reply to each.
+        count <= FIRST_ECHOES || count.is_multiple_of(ECHO_INTERVAL)
+    }
+}
+
+/// True if this beacon is another process's, and answers one of `process`'s.
+pub(crate) fn is_echo_of(twin: &Presence, process: [u8; 16]) -> bool {
+    twin.sent.process != process && twin.echo.is_some_and(|echo| echo.process == process)
 }
 
 /// What a process does about a twin's beacon.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use swell_types::seam::Links;
 use swell_types::wire::List;
 use swell_types::wire::signing::{Continuity, MAX_RELAYED, Signing, Testimony};
-use swell_types::{PeerId, PublicKey, Time};
+use swell_types::{PeerId, PublicKey, Slot, Time};
 
 use crate::Cx;
 use crate::records::Records;
@@ -34,6 +34,10 @@ pub(crate) struct Witness {
     pub has_unread_records: bool,
     /// True while custody, which has the newest headers, is partly unread.
     pub has_unread_custody: bool,
+    /// The records may lack headers of this slot and of earlier ones, for which this key has signed receipts.
+    pub missed: Option<Slot>,
+    /// From this time on, a twin may have been the witness. That goes into `missed` once this process is active again.
+    pub replaced_at: Option<Time>,
     /// By asker and witness.
     relayed: BTreeMap<(PeerId, PeerId), Question>,
     /// When each key's present run of links began, and when one was last live.
@@ -79,11 +83,40 @@ impl Witness {
             subject,
             nonce,
             slot: cx.members.slot(),
-            is_complete: !self.has_unread_records && !self.has_unread_custody,
+            is_complete: self.is_complete(cx),
             has_seen_blocks: !self.records.is_empty(),
             has_restarted: self.has_restarted,
             continuity,
             spans: List(spans.map(|&[first, last]| (first.into(), last.into())).collect()),
+        }
+    }
+
+    /// True if the records have every header that this key has seen, of the slots that an asker can sign now. An
+    /// answer counts only at an asker that is behind by the leeway at most, and its block may be as late again.
+    fn is_complete(&self, cx: &Cx) -> bool {
+        let members = cx.members;
+        let oldest = members.calendar().before(members.slot(), 2 * members.leeway() - 1);
+        !self.has_unread_records
+            && !self.has_unread_custody
+            && self.replaced_at.is_none_or(|at| cx.now < at)
+            && self.missed < Some(oldest)
+    }
+
+    /// A twin may be the witness from this time on.
+    pub fn on_replaceable(&mut self, at: Time) {
+        self.replaced_at = Some(self.replaced_at.map_or(at, |earlier| earlier.min(at)));
+    }
+
+    /// This process is its key's witness, and has been since the slot `start` at the latest.
+    pub fn on_active(&mut self, cx: &mut Cx, start: Slot) {
+        if self.replaced_at.take().is_some_and(|at| at <= cx.now) {
+            let last = *cx.members.calendar().live(start.max(cx.members.slot())).end();
+            self.missed = self.missed.max(Some(last));
+            cx.outputs.push_back(crate::Output::Missed(last));
+        }
+        // A later slot was read from a wrong clock.
+        if cx.members.follows_clock() && !cx.members.is_out_of_step() {
+            self.missed = self.missed.min(Some(*cx.members.live_slots().end()));
         }
     }
 

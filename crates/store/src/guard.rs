@@ -11,21 +11,24 @@
 //! flipped bit cannot take a reservation back.
 //!
 //! A pair that has lost both copies may have been the newer, which puts the next turn in doubt. If one
-//! of them could not be read, the guard is *unread*: it signs and writes nothing until it has been read.
+//! of them, or a page of roots, could not be read, the guard is *unread*: it signs and writes nothing until it has been read.
 //! With rounds the doubt takes whole heights, which no chain can wait out. So it spares the [`rounds`] that are known to be free.
 //!
 //! Reservations that no longer fit are merged into a few spans of refused slots. One floor would do
 //! for a clock that is right, but turns taken in a false future would raise it above the present.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod state;
+
+use std::collections::BTreeSet;
 use std::io;
-use std::ops::Range;
+use std::ops::{Deref, DerefMut, Range};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use swell_codec::Root;
 use swell_protocol::Slot;
 
+use self::state::{Claim, State, merge};
 use crate::disk::{Disk, File, FileId, PAGE_BYTES};
 use crate::frame::Seal;
 use crate::mutex::locked;
@@ -39,7 +42,7 @@ const PAIRS: [[u64; 2]; 2] = [[0, 3 * PAGE], [PAGE, 4 * PAGE]];
 /// The page of roots, and a spare that is written only while the first is unread.
 const ROOTS: [u64; 2] = [2 * PAGE, 5 * PAGE];
 
-/// How many reservations are listed, so that their roots fit one page. The others are refused.
+/// How many reservations are listed, and how many more that are still in use. All their roots fit one page. The others are refused.
 const REMEMBERED: usize = 48;
 
 /// A doubt takes so many rounds after the first that it refuses, even if they are free.
@@ -81,46 +84,66 @@ pub struct Guard {
     /// See [`Options::doubted_slots`](crate::Options::doubted_slots).
     doubted_slots: u64,
     rounds: u64,
+    /// This lock is held across syncs.
     state: Mutex<State>,
+    /// The state as it last was, for threads that must not wait for the disk.
+    copy: Mutex<State>,
     /// True for each page of roots that could not be read. Such a page is not overwritten.
     unread_roots: [AtomicBool; 2],
 }
 
-#[derive(Default)]
-struct State {
-    /// Earlier slots are refused. `None` means that the file was lost, and any slot is in doubt.
-    floor: Option<Slot>,
-    /// So are these.
-    spans: Vec<Range<Slot>>,
-    slots: BTreeMap<Slot, Claim>,
-    /// Whether the last reservation may have been lost.
-    is_in_doubt: bool,
-    /// No later round than this has been signed, but for the first of a height, if that is known.
-    last_round: Option<Slot>,
-    /// The pair that is older or damaged. It is overwritten next, while the other stands.
-    weaker_pair: usize,
-    /// Whether both pairs are intact and numbered, so that a reservation need write only one.
-    is_paired: bool,
-    /// The number of the last write.
-    serial: u64,
+/// The guard's state, locked. Unlocking it brings [`Guard::copy`] up to date.
+struct Locked<'a>(MutexGuard<'a, State>, &'a Mutex<State>);
+
+impl Deref for Locked<'_> {
+    type Target = State;
+
+    fn deref(&self) -> &State {
+        &self.0
+    }
 }
 
-#[derive(Clone, Copy)]
-enum Claim {
-    /// This process reserved it ahead of its turn, and nobody has asked to sign it.
-    Early,
-    /// This process reserved it, and has signed nothing.
-    Reserved,
-    /// An earlier process reserved it, and we do not know what it signed.
-    Unknown,
-    Signed(Root),
+impl DerefMut for Locked<'_> {
+    fn deref_mut(&mut self) -> &mut State {
+        &mut self.0
+    }
+}
+
+impl Drop for Locked<'_> {
+    fn drop(&mut self) {
+        locked(self.1).clone_from(&self.0);
+    }
 }
 
 impl Guard {
     /// It refuses everything until it has been [opened](Self::open).
     pub(crate) fn new(seal: Seal, Options { doubted_slots, rounds, .. }: Options) -> Self {
-        let (file, state, unread_roots) = Default::default();
-        Self { file, seal, doubted_slots, rounds, state, unread_roots }
+        let (file, state, copy, unread_roots) = Default::default();
+        Self { file, seal, doubted_slots, rounds, state, copy, unread_roots }
+    }
+
+    fn lock(&self) -> Locked<'_> {
+        Locked(locked(&self.state), &self.copy)
+    }
+
+    /// True if no new block can be signed for `slot`. A guard that is unread or in doubt cannot say, and gives
+    /// false. It never waits for the disk.
+    pub fn is_used(&self, slot: Slot) -> bool {
+        let state = locked(&self.copy);
+        match state.slots.get(&slot) {
+            Some(claim) => matches!(claim, Claim::Unknown | Claim::Signed(_)),
+            None => state.floor.is_some() && !state.is_in_doubt && !self.is_unused(&state, slot),
+        }
+    }
+
+    /// True if a slot that is not listed may be reserved.
+    fn is_unused(&self, state: &State, slot: Slot) -> bool {
+        let Some(floor) = state.floor else { return false };
+        let is_free_round = self.is_late_round(slot)
+            && state.last_round.is_some_and(|last| slot > last)
+            && slot >= floor.saturating_sub(self.doubted_slots.saturating_sub(DOUBTED_ROUNDS));
+        let lowest = if is_free_round { slot } else { floor };
+        (lowest..SPANS_FOLLOW).contains(&slot) && !state.spans.iter().any(|it| it.contains(&slot))
     }
 
     /// Reads the file, unless that has been done. `used` says that a node has run here, so that a
@@ -129,7 +152,7 @@ impl Guard {
         if self.is_open() {
             return Ok(());
         }
-        let mut state = locked(&self.state);
+        let mut state = self.lock();
         let file: Arc<dyn File> = disk.create(NAME)?.into();
         // The last process may have left a pair that is only in the page cache. If that were taken for
         // the newer, the only one with the last signed slot would be overwritten.
@@ -165,7 +188,7 @@ impl Guard {
         if !self.is_late_round(slot) {
             return Ok(());
         }
-        let mut state = locked(&self.state);
+        let mut state = self.lock();
         let last = state.last_round.or(state.last_refused()).unwrap_or(Slot::MAX).max(slot);
         state.last_round = Some(last);
         rounds::write(disk, &self.seal, last)
@@ -182,7 +205,7 @@ impl Guard {
     /// Opens the same file again after an error, in case only its descriptor has died.
     pub(crate) fn reopen(&self, disk: &dyn Disk) {
         let Ok(new) = disk.create(NAME) else { return };
-        let _writing = locked(&self.state);
+        let _writing = self.lock();
         if let Some(file) = locked(&self.file).as_mut().filter(|old| old.id() == new.id()) {
             *file = new.into();
         }
@@ -206,7 +229,7 @@ impl Guard {
 
     /// Frees the slots that were only [reserved early](Self::reserve_early), so that the next process may sign them.
     pub fn release_early(&self) -> io::Result<()> {
-        let mut state = locked(&self.state);
+        let mut state = self.lock();
         let released = state.slots.extract_if(.., |_, claim| matches!(claim, Claim::Early)).count();
         let Some(floor) = state.floor.filter(|_| released > 0) else { return Ok(()) };
         // Whatever either pair has is refused, so both are written.
@@ -216,7 +239,7 @@ impl Guard {
     }
 
     fn reserve_as(&self, slot: Slot, claim: Claim) -> Result<(), GuardError> {
-        let mut state = locked(&self.state);
+        let mut state = self.lock();
         let file = &*self.file()?;
         let Some(floor) = state.floor.filter(|_| !state.is_in_doubt) else {
             let floor = slot.saturating_add(self.doubted_slots).saturating_add(1);
@@ -227,27 +250,20 @@ impl Guard {
             self.write_reservations(file, &mut state, floor, &spans, &slots).ok();
             return Err(GuardError::MayHaveSigned(slot));
         };
-        let is_free_round = self.is_late_round(slot)
-            && state.last_round.is_some_and(|last| slot > last)
-            && slot >= floor.saturating_sub(self.doubted_slots.saturating_sub(DOUBTED_ROUNDS));
-        let lowest = if is_free_round { slot } else { floor };
         match state.slots.get(&slot) {
             Some(Claim::Reserved | Claim::Signed(_)) => return Ok(()),
             Some(Claim::Early) => {
                 state.slots.insert(slot, claim);
                 return Ok(());
             }
-            None if (lowest..SPANS_FOLLOW).contains(&slot)
-                && !state.spans.iter().any(|span| span.contains(&slot)) => {}
+            None if self.is_unused(&state, slot) => {}
             _ => return Err(GuardError::MayHaveSigned(slot)),
         }
         let mut slots: BTreeSet<Slot> = state.slots.keys().copied().collect();
         let mut spans = state.spans.clone();
-        while slots.len() >= REMEMBERED
-            && let Some(&farthest) = slots.iter().max_by_key(|other| other.abs_diff(slot))
-        {
-            slots.remove(&farthest);
-            spans.push(farthest..farthest + 1);
+        for displaced in state.displaced_by(slot, self.doubted_slots) {
+            slots.remove(&displaced);
+            spans.push(displaced..displaced + 1);
         }
         slots.insert(slot);
         let (floor, spans) = merge(floor, spans);
@@ -258,10 +274,9 @@ impl Guard {
         Ok(())
     }
 
-    /// Reserves a slot for a stream, whose root is not known before it has sent a part of the block.
-    pub fn reserve_unsigned(&self, slot: Slot) -> Result<(), GuardError> {
-        self.reserve(slot)?;
-        match locked(&self.state).slots.get(&slot) {
+    /// Refuses a slot that has a root. A stream cannot show that it has the same before it has sent a part of its block.
+    pub fn check_unsigned(&self, slot: Slot) -> Result<(), GuardError> {
+        match self.lock().slots.get(&slot) {
             Some(&Claim::Signed(root)) => Err(GuardError::AlreadySigned(slot, root)),
             _ => Ok(()),
         }
@@ -271,7 +286,7 @@ impl Guard {
     ///
     /// It holds the lock, or it could be told of a failed write in place of the reservation that made it.
     pub fn probe(&self) -> io::Result<()> {
-        let (state, file) = (locked(&self.state), self.file()?);
+        let (state, file) = (self.lock(), self.file()?);
         // The roots on the disk may be all that is left of a lost reservation.
         if state.is_in_doubt || state.floor.is_none() {
             return Ok(());
@@ -282,12 +297,12 @@ impl Guard {
 
     /// The last slot that has been reserved.
     pub fn last_slot(&self) -> Option<Slot> {
-        locked(&self.state).slots.keys().next_back().copied()
+        self.lock().slots.keys().next_back().copied()
     }
 
     /// The last slot whose root is on record.
     pub fn last_recorded(&self) -> Option<Slot> {
-        let state = locked(&self.state);
+        let state = self.lock();
         state
             .slots
             .iter()
@@ -297,7 +312,7 @@ impl Guard {
 
     /// Binds a reserved slot to `root`, which may then be signed. It does not sync.
     pub fn record(&self, slot: Slot, root: Root) -> Result<(), GuardError> {
-        let mut state = locked(&self.state);
+        let mut state = self.lock();
         match state.slots.get(&slot) {
             Some(Claim::Reserved) => state.slots.insert(slot, Claim::Signed(root)),
             Some(&Claim::Signed(signed)) if signed == root => return Ok(()),
@@ -320,7 +335,7 @@ impl Guard {
         if PAIRS.into_iter().flatten().all(is_intact) {
             return Ok(());
         }
-        let mut state = locked(&self.state);
+        let mut state = self.lock();
         let Some(floor) = state.floor.filter(|_| state.is_paired) else { return Ok(()) };
         // The older pair goes first all the same: the newer may only have been unread.
         state.is_paired = false;
@@ -335,7 +350,7 @@ impl Guard {
         if !self.is_open() {
             return Ok(());
         }
-        let mut state = locked(&self.state);
+        let mut state = self.lock();
         let file: Arc<dyn File> = disk.create(NAME)?.into();
         let found = self.read(&*file)?;
         *locked(&self.file) = Some(file.clone());
@@ -448,8 +463,12 @@ impl Guard {
         state.weaker_pair = (serials[1] < serials[0]).into();
         state.spans.sort_by_key(|span| (span.start, span.end));
         state.spans.dedup();
-        // Without its root a slot is only refused, so a bad sector here need not stop anything.
+        // Without its root a listed slot is only refused, so a bad sector here need not stop anything.
+        // But a root may be all that is left of a lost reservation.
         let (roots, are_unread) = self.read_roots(file);
+        if state.is_in_doubt && are_unread.contains(&true) {
+            return Err(io::Error::other("it is damaged, and its recorded roots cannot be read"));
+        }
         (self.unread_roots.iter().zip(are_unread)).for_each(|(flag, it)| flag.store(it, Relaxed));
         for (slot, root) in roots {
             let claim = state.slots.entry(slot).and_modify(|it| *it = Claim::Signed(root));
@@ -486,7 +505,7 @@ impl Guard {
         if flags().all(|(flag, is_unread)| is_unread || !flag.load(Relaxed)) {
             return;
         }
-        let mut state = locked(&self.state);
+        let mut state = self.lock();
         for (slot, root) in roots {
             if let Some(claim @ Claim::Unknown) = state.slots.get_mut(&slot) {
                 *claim = Claim::Signed(root);
@@ -495,50 +514,4 @@ impl Guard {
         flags().for_each(|(flag, is_unread)| _ = flag.fetch_and(is_unread, Relaxed));
         self.write_roots(&*file, &state).ok();
     }
-}
-
-impl State {
-    /// No later slot can have been signed, unless the guard is in doubt.
-    fn last_refused(&self) -> Option<Slot> {
-        self.last_listed_or_refused().filter(|_| !self.is_in_doubt)
-    }
-
-    fn last_listed_or_refused(&self) -> Option<Slot> {
-        let ends = self.spans.iter().map(|span| span.end).chain(self.floor);
-        ends.chain(self.slots.keys().copied()).max()
-    }
-
-    /// The last late round that may have been signed, if the file `rounds` has `saved`. In a directory
-    /// of format 3, that file may lag behind the guard.
-    fn last_round_beside(&self, saved: Option<Slot>) -> Option<Slot> {
-        let listed = self.slots.keys().next_back().copied();
-        saved.map(|it| it.max(listed.unwrap_or(0))).or(self.last_refused())
-    }
-
-    /// Refuses what one copy refuses, and gives its number.
-    fn add(&mut self, payload: &[u8]) -> Option<u64> {
-        let mut numbers = payload.as_chunks().0.iter().copied().map(Slot::from_le_bytes);
-        self.floor = self.floor.max(numbers.next());
-        let slots = numbers.by_ref().take_while(|&slot| slot != SPANS_FOLLOW);
-        self.slots.extend(slots.map(|slot| (slot, Claim::Unknown)));
-        let rest = Vec::from_iter(numbers);
-        let (spans, serial) = rest.as_chunks();
-        self.spans.extend(spans.iter().map(|&[start, end]| start..end));
-        self.serial = self.serial.max(*serial.first()?);
-        serial.first().copied()
-    }
-}
-
-/// A floor and at most [`MAX_SPANS`] spans that refuse all that these do, and as little else as can be.
-fn merge(floor: Slot, mut spans: Vec<Range<Slot>>) -> (Slot, Vec<Range<Slot>>) {
-    spans.sort_by_key(|span| span.start);
-    spans.insert(0, 0..floor);
-    while let Some((gap, at)) =
-        (1..spans.len()).map(|at| (spans[at].start.saturating_sub(spans[at - 1].end), at)).min()
-        && (gap == 0 || spans.len() > 1 + MAX_SPANS)
-    {
-        let end = spans.remove(at).end;
-        spans[at - 1].end = spans[at - 1].end.max(end);
-    }
-    (spans.remove(0).end, spans)
 }

@@ -196,6 +196,11 @@ impl Store {
         self.custody.index().get(root).map(|entry| entry.commitment)
     }
 
+    /// Takes the slot of an [`Output::Missed`](swell_protocol::Output::Missed), for the next run of [`Queue::Write`].
+    pub fn note_missed(&self, slot: Slot) {
+        self.witness.set_missed(slot);
+    }
+
     /// What to ask before signing a header.
     pub fn guard(&self) -> &Guard {
         &self.guard

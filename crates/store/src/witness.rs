@@ -4,11 +4,14 @@
 //! Two files take turns, so a crash in a write leaves the other. Each is a row of frames, overwritten in
 //! place. Every span that was ever written stays true, so a start takes all that it finds in both.
 //! A file that could not be read is a fault, and is not written until it has been.
+//!
+//! An empty file `traces.gap.SLOT` says that the record may lack headers up to that slot: a twin was the witness
+//! then, or a full disk had to delete them first. The slot is in the name, since a full disk has no room for content.
 
 use std::io;
 use std::sync::Mutex;
 
-use swell_protocol::{Header, Input, Span};
+use swell_protocol::{Header, Input, Slot, Span};
 
 use crate::disk::Disk;
 use crate::format3;
@@ -16,6 +19,7 @@ use crate::frame::{Seal, items};
 use crate::mutex::locked;
 
 const NAMES: [&str; 2] = ["traces.0", "traces.1"];
+const GAP_PREFIX: &str = "traces.gap.";
 /// A frame begins at each multiple of this, and so many spans fit it.
 const FRAME_BYTES: usize = crate::disk::PAGE_BYTES;
 const FRAME_SPANS: usize = 12;
@@ -39,6 +43,12 @@ struct State {
     is_due: bool,
     /// Why a file is unread.
     trouble: Option<String>,
+    /// The last slot of a gap that was read, or that the protocol gave.
+    missed: Option<Slot>,
+    /// The last slot of a gap that ends when these spans are written.
+    unwritten: Option<Slot>,
+    /// The slots of the gaps that the disk has, in order.
+    marked: Vec<Slot>,
 }
 
 impl Witness {
@@ -58,7 +68,12 @@ impl Witness {
         }
         // The older file is overwritten first.
         readable.sort_unstable();
+        let marked = read_gaps(disk).unwrap_or_else(|error| {
+            trouble = Some(format!("{GAP_PREFIX}*: {error}"));
+            Vec::new()
+        });
         let mut state = locked(&self.state);
+        (state.missed, state.marked) = (state.missed.max(marked.last().copied()), marked);
         state.found.extend(spans);
         state.found.sort_by_key(|span| (span[0].proposer, span.map(|it| it.slot)));
         state.found.dedup();
@@ -76,11 +91,14 @@ impl Witness {
     }
 
     /// What has been read, once.
-    pub fn take_news(&self) -> Option<Input> {
+    pub fn take_news(&self) -> Vec<Input> {
         let mut state = locked(&self.state);
-        let is_unread = state.trouble.is_some();
-        std::mem::take(&mut state.is_news)
-            .then(|| Input::Witnessed { spans: state.found.clone(), is_unread })
+        if !std::mem::take(&mut state.is_news) {
+            return Vec::new();
+        }
+        let read =
+            Input::Witnessed { spans: state.found.clone(), is_unread: state.trouble.is_some() };
+        state.missed.map(Input::Missed).into_iter().chain([read]).collect()
     }
 
     pub fn set(&self, spans: Vec<Span>) {
@@ -96,9 +114,37 @@ impl Witness {
         locked(&self.state).is_due = true;
     }
 
+    /// The protocol's spans may lack headers up to this slot.
+    pub fn set_missed(&self, slot: Slot) {
+        let mut state = locked(&self.state);
+        state.missed = state.missed.max(Some(slot));
+    }
+
     /// Writes and syncs what is due. If that fails it stays due, for the same file.
     pub fn flush(&self, disk: &dyn Disk, seal: &Seal) -> io::Result<()> {
-        let (mut turns, mut state) = (locked(&self.turns), locked(&self.state));
+        let mut turns = locked(&self.turns);
+        self.write_spans(disk, seal, &mut turns).and(self.write_gap(disk))
+    }
+
+    /// The new mark is synced before the others go.
+    fn write_gap(&self, disk: &dyn Disk) -> io::Result<()> {
+        let state = locked(&self.state);
+        let (gap, marked) = (state.missed.max(state.unwritten), state.marked.clone());
+        drop(state);
+        if let Some(slot) = gap.filter(|slot| !marked.contains(slot)) {
+            disk.create(&format!("{GAP_PREFIX}{slot}"))?;
+            disk.sync_names()?;
+        }
+        // A mark that stays is only more careful than need be.
+        for slot in marked.into_iter().filter(|&slot| Some(slot) != gap) {
+            disk.remove(&format!("{GAP_PREFIX}{slot}")).ok();
+        }
+        locked(&self.state).marked = Vec::from_iter(gap);
+        Ok(())
+    }
+
+    fn write_spans(&self, disk: &dyn Disk, seal: &Seal, turns: &mut [&str]) -> io::Result<()> {
+        let mut state = locked(&self.state);
         if !state.is_due {
             return Ok(());
         }
@@ -106,10 +152,18 @@ impl Witness {
         let spans = [&state.given[..], &state.found].concat();
         state.is_due = false;
         drop(state);
-        write(disk, seal, name, &spans)
-            .inspect(|()| turns.rotate_left(1))
-            .inspect_err(|_| self.mark_due())
+        write(disk, seal, name, &spans).inspect_err(|_| self.mark_due())?;
+        turns.rotate_left(1);
+        locked(&self.state).unwritten = None;
+        Ok(())
     }
+}
+
+fn read_gaps(disk: &dyn Disk) -> io::Result<Vec<Slot>> {
+    let slot_of = |name: String| name.strip_prefix(GAP_PREFIX)?.parse().ok();
+    let mut slots = Vec::from_iter(disk.list()?.into_iter().filter_map(slot_of));
+    slots.sort_unstable();
+    Ok(slots)
 }
 
 fn read(disk: &dyn Disk, seal: &Seal, name: &str, spans: &mut Vec<Span>) -> io::Result<()> {

@@ -122,7 +122,20 @@ impl Disk {
     /// Asks the guard for a stream, whose root is yet to come.
     pub fn reserve_unsigned(&self, slot: Slot) -> Result<(), GuardError> {
         let Self::Real(real) = self else { return Ok(()) };
-        real.store().guard().reserve_unsigned(slot)
+        let guard = real.store().guard();
+        guard.reserve(slot).and_then(|()| guard.check_unsigned(slot))
+    }
+
+    /// True if the guard refuses new blocks for a slot.
+    pub fn refuses(&self, slot: Slot) -> bool {
+        matches!(self, Self::Real(real) if real.store().guard().is_used(slot))
+    }
+
+    /// A sketch forgets this, since no plan has twins.
+    pub fn note_missed(&self, slot: Slot) {
+        if let Self::Real(real) = self {
+            real.store().note_missed(slot);
+        }
     }
 
     /// Carries out these jobs, whose writes share one sync, and gives what the engine must be told.

@@ -206,6 +206,7 @@ impl Process {
                 self.transport.send_twin(peer, TwinFrame::Own { beacon: *beacon })
             }
             Output::Witnessed(spans) => parts.disk.witness(spans),
+            Output::Missed(slot) => parts.disk.note_missed(slot),
             Output::Supplied(root, outcome) => {
                 if let Some(supply) = self.supplying.remove(&root) {
                     let error = outcome.err().map(|error| format!("{error:?}"));

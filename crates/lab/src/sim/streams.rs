@@ -69,7 +69,9 @@ impl Running<'_> {
 
     pub(super) fn expire_streams(&mut self) {
         let process = &mut *self.process;
-        for input in process.items.planner.streams.outbound.expire(process.engine.swarm()) {
+        let refuses = |slot| self.parts.disk.refuses(slot);
+        for input in process.items.planner.streams.outbound.expire(process.engine.swarm(), refuses)
+        {
             turn::handle(self, input);
         }
     }

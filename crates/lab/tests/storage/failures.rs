@@ -473,6 +473,20 @@ fn so_may_they_if_a_new_slot_was_signed_meanwhile() {
 }
 
 #[test]
+fn a_lost_guard_signs_nothing_until_it_has_read_its_roots() {
+    let (below, disk, _, _) = used();
+    for nth in [0, 1, 3, 4] {
+        below.open("guard").unwrap().write_at(4096 * nth, &[0; 4096]).unwrap();
+    }
+    disk.1.lock().unwrap().bad_page = Some(("guard", 2 * 4096));
+    let store = open(&disk);
+    assert!([5, 30].iter().all(|&slot| !signs(&store, slot, OTHER)));
+    disk.recover();
+    store.retry();
+    assert_eq!([5, 30, 100].map(|slot| signs(&store, slot, OTHER)), [false, false, true]);
+}
+
+#[test]
 fn an_unread_guard_signs_nothing_and_is_not_overwritten() {
     let (below, disk, _, _) = used();
     let before = contents(&below);

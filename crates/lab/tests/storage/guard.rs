@@ -145,7 +145,7 @@ fn a_clean_stop_frees_only_the_early_reservations_that_nobody_has_used() {
         let store = open(&disk);
         (5..=8).for_each(|slot| store.guard().reserve_early(slot).unwrap());
         sign(&store, 5, A).unwrap();
-        store.guard().reserve_unsigned(6).unwrap();
+        store.reserve(6).and_then(|()| store.guard().check_unsigned(6)).unwrap();
         store.guard().reserve(7).unwrap();
         (5..=8).for_each(|slot| store.guard().reserve_early(slot).unwrap());
         assert!(matches!(store.guard().record(8, A), Err(NotReserved(8))));

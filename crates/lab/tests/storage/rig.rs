@@ -24,6 +24,7 @@ pub struct Heard {
     pub tombstones: Vec<Root>,
     pub spans: Vec<Span>,
     pub has_unread_spans: bool,
+    pub missed: Option<Slot>,
     pub is_unread: bool,
     pub pins: Vec<(PublicKey, PinRecord)>,
     pub reached: Slot,
@@ -110,6 +111,7 @@ impl Store {
                 Input::Witnessed { spans, is_unread } => {
                     (heard.spans, heard.has_unread_spans) = (spans, is_unread);
                 }
+                Input::Missed(slot) => heard.missed = Some(slot),
                 other => panic!("the store has told {other:?}"),
             }
         }

@@ -62,3 +62,14 @@ fn a_directory_that_comes_late_keeps_its_traces_and_tells_them() {
     let (found, _) = start();
     assert!(found.contains(&[old; 2]) && found.contains(&[new; 2]));
 }
+
+#[test]
+fn the_last_gap_that_the_protocol_names_outlasts_restarts() {
+    let disk = MemoryDisk::default();
+    for (slot, before) in [(7, None), (30, Some(7)), (9, Some(30)), (9, Some(30))] {
+        let store = open(&disk);
+        assert_eq!(store.heard().missed, before);
+        store.note_missed(slot);
+        store.write();
+    }
+}

@@ -276,6 +276,10 @@ impl Host for Driver {
                 self.store().witness(spans);
                 self.disk.write();
             }
+            Output::Missed(slot) => {
+                self.store().note_missed(slot);
+                self.disk.write();
+            }
             Output::Beacon(peer, beacon) => self.transport.send_beacon(self.now, peer, *beacon),
             Output::Supplied(root, outcome) => self.on_supplied(root, outcome),
             Output::Recorded(root) => {
@@ -402,6 +406,13 @@ impl Driver {
     fn begin_slot(&mut self, slot: Slot) {
         self.handle(Input::Slot(slot));
         self.disk.inspect();
+    }
+
+    /// The first of this node's slots for which neither the signer, a stream nor the guard would refuse a new block.
+    fn next_turn(&self) -> Option<Slot> {
+        let (streams, guard) = (&self.items.planner.streams.outbound, self.store().guard());
+        let is_used = |slot| streams.admits(slot, None).is_err() || guard.is_used(slot);
+        self.swarm().next_turn_without(is_used)
     }
 
     pub fn may_publish(

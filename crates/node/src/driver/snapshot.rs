@@ -75,7 +75,7 @@ impl Status {
     pub(crate) fn of(driver: &Driver, max_block_bytes: u64, settings: Settings) -> Self {
         let (swarm, store) = (driver.swarm(), driver.store());
         let (counters, usage) = (swarm.counters(), store.usage());
-        let next_turn = swarm.next_turn();
+        let next_turn = driver.next_turn();
         let until_turn = driver.timetable.as_ref().zip(next_turn).map(|(t, slot)| t.until(slot));
         let (connections, narrow_paths) = driver.transport.connections();
         let fault = store.health().err().map(|fault| fault.to_string());

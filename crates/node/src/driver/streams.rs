@@ -47,7 +47,8 @@ impl Driver {
     }
 
     pub(super) fn expire_streams(&mut self) {
-        for input in self.items.planner.streams.outbound.expire(self.engine.swarm()) {
+        let refuses = |slot| self.disk.store().guard().is_used(slot);
+        for input in self.items.planner.streams.outbound.expire(self.engine.swarm(), refuses) {
             self.handle(input);
         }
     }

@@ -99,10 +99,21 @@ impl Node {
     ) -> Result<T, Error> {
         let (patience, pause) = CATCHING_UP;
         let (mut waited, mut looked_at) = (Duration::ZERO, Instant::now());
+        let mut is_first_look = true;
         loop {
             let step = step.clone();
-            let look = move |driver: &mut Driver| (step(driver), driver.clock.real(patience));
-            let (answer, patience) = self.ask(look).await?;
+            let look = move |driver: &mut Driver| {
+                (step(driver), driver.swarm().must_dial_to_sign(), driver.clock.real(patience))
+            };
+            let (answer, is_uncapped, patience) = self.ask(look).await?;
+            // What the node sends meanwhile would count towards the block's cap, so this call cannot succeed.
+            if std::mem::take(&mut is_first_look)
+                && is_uncapped
+                && matches!(answer, Err(Error::Refused(PublishError::CatchingUp)))
+            {
+                tokio::time::sleep(patience / 8).await;
+                return answer;
+            }
             waited += std::mem::replace(&mut looked_at, Instant::now()).elapsed().min(LONGEST_GAP);
             match answer {
                 Err(Error::Refused(PublishError::CatchingUp)) if waited < patience => {

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use swell_protocol::Slot;
 use swell_protocol::live::Cut;
+use swell_store::Store;
 
 use super::Node;
-use super::jobs::{permit, run_blocking};
+use super::jobs::permit;
 use super::publish::encode_and_reserve;
 use super::upload::Block;
 use crate::driver::Driver;
@@ -40,7 +41,10 @@ impl Node {
             let _running = node.begin_publishing()?;
             node.may_publish(slot, 0, None).await?;
             let permit = permit(&node.0.jobs.publishing).await;
-            node.on_disk(&permit, move |store| store.guard().reserve_unsigned(slot)).await??;
+            let reserve = move |store: &Store| {
+                store.reserve(slot).and_then(|()| store.guard().check_unsigned(slot))
+            };
+            node.on_disk(&permit, reserve).await??;
             // The writer is made there, so that it is dropped if this call is.
             let handle = node.clone();
             let open = move |driver: &mut Driver| {
@@ -97,12 +101,14 @@ impl StreamWriter {
             };
             node.on_disk(&permit, encode).await??
         } else {
-            let encode = move || {
-                let encoded = swell_codec::encode(block)?;
+            let encode = move |store: &Store| {
+                // The directory may have been replaced since the stream opened.
+                store.reserve(slot)?;
+                let encoded = coding.install(|| swell_codec::encode(block))?;
                 let hint = streams::ending(encoded.commitment().layout(), streamed);
                 Ok::<_, Error>((encoded, hint))
             };
-            run_blocking(&permit, move || coding.install(encode)).await??
+            node.on_disk(&permit, encode).await??
         };
         let root = encoded.commitment().root();
         node.ask(move |driver| driver.items.planner.streams.outbound.seal(slot, root)).await?;

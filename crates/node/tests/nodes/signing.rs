@@ -1,5 +1,7 @@
 //! Hot spares, and validator sets that name their last slot.
 
+mod streams;
+
 use std::time::Duration;
 
 use swell_node::{Builder, Error, Node, PublishError};

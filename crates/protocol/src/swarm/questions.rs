@@ -78,7 +78,17 @@ impl Swarm {
 
     /// The first slot from the current one on, within the next 10,000, in which this node may still publish.
     pub fn next_turn(&self) -> Option<Slot> {
-        self.members().next_turn(|slot| self.signer.signed(slot).is_some())
+        self.next_turn_without(|_| false)
+    }
+
+    /// The [next turn](Self::next_turn), leaving out the slots that the driver knows to be used.
+    pub fn next_turn_without(&self, is_used: impl Fn(Slot) -> bool) -> Option<Slot> {
+        self.members().next_turn(|slot| self.signer.is_used(self.members(), slot) || is_used(slot))
+    }
+
+    /// True if this node must dial more peers, before it can sign, than it could under the proposer's cap.
+    pub fn must_dial_to_sign(&self) -> bool {
+        self.signer.needs_many_dials(self.now)
     }
 
     /// Checks whether this node would take the chain's word that `key` has `slot`.
@@ -93,8 +103,9 @@ impl Swarm {
 
     /// True if nothing but the time keeps this node from signing for one of its slots.
     pub fn may_reserve(&self, now: Time, slot: Slot) -> bool {
-        let may_sign = self.signer.may_sign(now, self.members(), slot, None).is_ok();
-        may_sign && self.is_caught_up() && !self.is_draining()
+        self.signer.will_sign(now, self.members(), slot)
+            && self.is_caught_up()
+            && !self.is_draining()
     }
 
     /// Checks whether this node would publish a block of this length, and with this root if it is known.
@@ -120,7 +131,9 @@ impl Swarm {
         } else if let Some(other) = signed.filter(|&signed| root.is_some_and(|root| root != signed))
         {
             Err(PublishError::AlreadySigned(slot, other))
-        } else if !is_on_time && is_retained && !(self.is_caught_up() && self.signer.is_ready(now))
+        } else if !is_on_time
+            && is_retained
+            && !(self.is_caught_up() && self.signer.has_evidence(now))
         {
             // Peers may yet show that this is a block of its own.
             Err(PublishError::CatchingUp)
@@ -159,7 +172,7 @@ impl Swarm {
     pub fn is_ready(&self) -> bool {
         let custody = self.keeper().status();
         self.is_caught_up()
-            && (self.is_follower || self.signer.is_ready(self.now))
+            && (self.is_follower || self.signer.is_ready(self.now, self.members()))
             && self.live.has_sources()
             && !(custody.refilling
                 || custody.draining

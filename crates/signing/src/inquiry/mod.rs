@@ -3,12 +3,14 @@
 //! A restored disk looks sound, so every start makes an inquiry. So does every pause or standby in which
 //! a twin may have signed. Each validator set is judged on its own:
 //!
-//! - With answers from a [quorum](Quorum), a signer of every certificate has answered. Only the spans that
+//! - With answers from two thirds of the stake, a signer of every certificate has answered. Only the spans that
 //!   were shown are refused.
-//! - With fewer, the node waits for a few seconds. It then also refuses every slot that it could have
-//!   signed before the inquiry began.
-//! - A set's only validator needs no answer. But if it has had peers, any of them may know of a signature
-//!   that its disk lacks. It then refuses those slots too, unless slots are told: that chain would halt.
+//! - A large set's [sample](Quorum) can pass with half of the stake, so all signers may be among the rest. It ends
+//!   the wait, but the node also refuses every slot that it could have signed before the inquiry began. If one
+//!   of those is its turn, it goes on asking.
+//! - With fewer, the node waits for a few seconds, and then refuses those slots too. It signs later ones only
+//!   if most of its [voters](Voters) have answered, since a twin may have the rest.
+//! - A set's only validator needs no answer.
 
 mod questions;
 
@@ -24,6 +26,8 @@ use swell_types::{Epoch, IndexSet, Membership, PeerId, Slot, Time};
 
 use self::questions::Questions;
 use crate::Cx;
+use crate::slots::{coming_turns, could_sign};
+use crate::voters::Voters;
 
 /// A block with no certificate may be known to few, and links come up one by one. So even a quorum waits
 /// for this many peers that have seen blocks, or for [`ANY_ANSWERS`], or for everybody, or for [`PATIENCE`].
@@ -37,7 +41,11 @@ const LAST_CALL: Duration = Duration::from_secs(2);
 #[derive(Clone, Debug)]
 pub(crate) struct Inquiry {
     began_at: Time,
+    /// True if no set had another validator then.
+    began_alone: bool,
     first_slot: Slot,
+    /// The latest slot in which the chain can have been when the inquiry began. Absent until it is over.
+    start: Option<Slot>,
     questions: Questions,
     /// The latest answer of each validator. An answer holds for every set, since nobody else signs with this key.
     answers: BTreeMap<PeerId, Answer>,
@@ -47,7 +55,11 @@ pub(crate) struct Inquiry {
     wait: Wait,
     /// The verdict on each set that has live or future slots, by its first slot.
     sets: BTreeMap<Slot, Verdict>,
+    /// The sets whose verdicts end the wait, but of which a coming turn needs more answers.
+    wanted: Vec<Quorum>,
     is_over: bool,
+    /// True if the last inquiry allowed the current slot, and was voided by a pause too short for a takeover.
+    pub follows_short_pause: bool,
     /// A twin may be active and only between two dials, as when peers have restarted. So answers are put off
     /// until one witness has this much.
     pub needs: Continuity,
@@ -80,7 +92,9 @@ enum Verdict {
     Unknown(Quorum),
     /// They allow the slots that could not be signed before the inquiry, when witnesses were in this slot.
     Partial(Quorum, Slot),
-    /// A quorum has answered.
+    /// A large set's sample has answered. That allows the slots that could not be signed before the inquiry.
+    Sampled(Quorum),
+    /// Two thirds of the stake have answered.
     Complete,
 }
 
@@ -95,7 +109,7 @@ impl Verdict {
     fn awaited(&self) -> Option<&Quorum> {
         match self {
             Self::Unknown(quorum) | Self::Partial(quorum, _) => Some(quorum),
-            Self::Complete => None,
+            Self::Sampled(_) | Self::Complete => None,
         }
     }
 }
@@ -106,28 +120,32 @@ impl Inquiry {
         let complete = members.epochs().iter().filter(|_| is_alone);
         Self {
             began_at: now,
+            began_alone: is_alone,
             first_slot: members.slot(),
+            start: None,
             questions: Questions::new(now, nonce),
             answers: BTreeMap::new(),
             first_answer_at: Time::NEVER,
             gives_up_at: Time::NEVER,
             wait: Wait::Running,
             sets: complete.map(|epoch| (epoch.first_slot(), Verdict::Complete)).collect(),
+            wanted: Vec::new(),
             is_over: is_alone,
+            follows_short_pause: false,
             needs: Continuity::None,
             reported: None,
         }
     }
 
     /// True if the evidence shows that this key has not signed `slot`.
-    pub fn clears(&self, slot: Slot, members: &Membership, has_had_peers: bool) -> bool {
+    pub fn clears(&self, slot: Slot, members: &Membership) -> bool {
         let Some(epoch) = members.epoch_of(slot) else { return false };
-        let is_unwitnessed = has_had_peers && members.count_others(epoch) == 0;
-        if is_unwitnessed && members.follows_clock() && could_sign(self.first_slot, slot, members) {
-            return false;
-        }
         match (self.sets.get(&epoch.first_slot()), self.wait) {
             (Some(Verdict::Complete), _) => !self.is_shown_credibly(slot, epoch, members),
+            (Some(Verdict::Sampled(_)), _) => {
+                self.start.is_some_and(|start| !could_sign(start, slot, members))
+                    && !self.is_shown_credibly(slot, epoch, members)
+            }
             (Some(&Verdict::Partial(_, theirs)), Wait::Over(ours)) => {
                 let start = if members.follows_clock() { ours } else { ours.max(theirs) };
                 let mut spans = self.answers.values().flat_map(|answer| &answer.spans);
@@ -161,6 +179,43 @@ impl Inquiry {
     /// True if the inquiry ended with no answer, since this node is its set's only validator.
     pub fn is_alone(&self) -> bool {
         self.is_over && !self.has_answers()
+    }
+
+    /// True if this node had nobody to ask when the inquiry ended, and has since been given a set with others.
+    pub fn has_missed_peers(&self, members: &Membership) -> bool {
+        self.began_alone && most_others(members) > 0
+    }
+
+    pub fn needs_many_dials(&self, now: Time) -> bool {
+        self.questions.needs_many_dials(now)
+    }
+
+    pub fn start(&self) -> Option<Slot> {
+        self.start
+    }
+
+    /// True if the inquiry began in a chain's first slot, and no witness has seen a block of this key. A chain that
+    /// tells its slots may count from one.
+    pub fn is_launch(&self, members: &Membership) -> bool {
+        let start = self.start.unwrap_or_else(|| self.latest_start(members));
+        self.answers.values().all(|answer| answer.spans.is_empty())
+            && members.calendar().height(start) <= u64::from(!members.follows_clock())
+    }
+
+    /// The witnesses' slots count, since this node's clock or chain may have been behind.
+    fn latest_start(&self, members: &Membership) -> Slot {
+        let counted = self.answers.values().filter(|answer| answer.counts(members));
+        let theirs = counted.map(|answer| answer.slots[0]);
+        if !members.follows_clock() {
+            return theirs.fold(members.slot(), Slot::max);
+        }
+        let ours = self.first_slot.min(members.slot());
+        theirs.min().filter(|slot| slot > members.calendar().live(ours).end()).unwrap_or(ours)
+    }
+
+    /// True if every other validator of a set has given an answer that counts.
+    pub fn has_heard_all(&self, epoch: &Epoch, members: &Membership) -> bool {
+        quorum::validators(epoch).all(|it| Some(it) == members.me() || self.counts(it, members))
     }
 
     pub fn has_answers(&self) -> bool {
@@ -232,17 +287,45 @@ impl Inquiry {
         self.witnesses(|it| it.counts(members)).chain(members.me()).map(|peer| peer.0).collect()
     }
 
-    /// Whatever its own stake, this node must hear somebody.
-    fn is_met(&self, quorum: &Quorum, members: &Membership) -> bool {
+    /// True if two thirds of the stake have answered. Whatever its own stake, this node must hear somebody.
+    fn has_two_thirds(&self, quorum: &Quorum, members: &Membership) -> bool {
         let heard = self.heard(members);
         let is_other =
             |peer| Some(peer) != members.me() && quorum.epoch().validator(peer).is_some();
         quorum.candidates().is_empty()
-            || (heard.iter().map(PeerId).any(is_other) && quorum.is_met(&heard))
+            || (heard.iter().map(PeerId).any(is_other) && quorum.weight(&heard).is_quorum())
+    }
+
+    /// True if two thirds of the stake, or a large set's sample, have answered.
+    fn is_met(&self, quorum: &Quorum, members: &Membership) -> bool {
+        self.has_two_thirds(quorum, members)
+            || quorum.is_sample_carried(|peer| self.counts(peer, members))
+    }
+
+    /// True if a twin that is signing would by now have shown itself, at a voter that both have dialled. One that has
+    /// not heard of this process may have a single link left. By the clock, [a start](crate::start) waits that out.
+    fn has_sought_twin(&self, epoch: &Epoch, members: &Membership) -> bool {
+        let has_answered = |peer| self.answers.contains_key(&peer);
+        let voters = || Voters::of(&members.key(), epoch);
+        quorum::is_large(epoch)
+            || match members.follows_clock() || self.is_launch(members) {
+                true => voters().is_majority(has_answered),
+                false => self.follows_short_pause || voters().peers().all(has_answered),
+            }
+    }
+
+    /// True if those who have answered leave no majority for a twin. A key with much stake needs only two
+    /// thirds, or it would stop while 30% are offline.
+    fn outweighs_twin(&self, quorum: &Quorum, members: &Membership) -> bool {
+        let answered = self.answers.keys().copied().chain(members.me()).map(|it| it.0).collect();
+        quorum::is_large(quorum.epoch())
+            || quorum.weight(&answered).is_quorum()
+            || Voters::of(&members.key(), quorum.epoch()).is_majority(|it| answered.contains(it.0))
     }
 
     /// Brings the verdicts up to date, and asks the linked validators whose answers are still needed.
-    pub fn review(&mut self, cx: &mut Cx, has_seen_blocks: bool) {
+    /// A `turn` is one of this node's slots that needs an answer from every validator of its set.
+    pub fn review(&mut self, cx: &mut Cx, has_seen_blocks: bool, turn: Option<Slot>) {
         let members = cx.members;
         let live = members.epoch_of(*members.live_slots().start()).map_or(0, |it| it.first_slot());
         self.sets.retain(|&first, _| first >= live && members.has_epoch(first));
@@ -257,17 +340,30 @@ impl Inquiry {
             || self.answers.len() >= most_others(members).min(ANY_ANSWERS);
         let current = members.current_epoch();
         let awaited = Vec::from_iter(self.sets.values().filter_map(Verdict::awaited).cloned());
+        for quorum in &self.wanted {
+            let first_slot = quorum.epoch().first_slot();
+            if matches!(self.sets.get(&first_slot), Some(Verdict::Sampled(_)))
+                && self.has_two_thirds(quorum, members)
+            {
+                self.sets.insert(first_slot, Verdict::Complete);
+            }
+        }
         for quorum in awaited {
             let first_slot = quorum.epoch().first_slot();
-            let has_waited = has_heard_enough || self.has_waited(cx.now, members);
+            let has_waited = self.has_waited(cx.now, members)
+                || (has_heard_enough && self.has_sought_twin(quorum.epoch(), members));
             let verdict = match has_waited && self.is_met(&quorum, members) {
-                true => Verdict::Complete,
+                true if self.has_two_thirds(&quorum, members) => Verdict::Complete,
+                true if self.follows_short_pause || self.is_launch(members) => Verdict::Complete,
+                true => Verdict::Sampled(quorum),
                 false => self.judge_minority(cx, quorum, has_seen_blocks),
             };
             self.sets.insert(first_slot, verdict);
         }
         self.is_over |= self.wait != Wait::Running
-            || matches!(self.sets.get(&current.first_slot()), Some(Verdict::Complete));
+            || self.sets.get(&current.first_slot()).is_some_and(|it| it.awaited().is_none());
+        self.update_start(cx.now, members);
+        self.update_wanted(cx, turn);
 
         let (answers, is_complete) = (self.answers.len(), has_heard_enough);
         if self.reported.replace((answers, is_complete)) != Some((answers, is_complete)) {
@@ -287,6 +383,31 @@ impl Inquiry {
                 0 => now - self.began_at > PATIENCE,
                 _ => quorum::validators(current).all(is_heard),
             }
+    }
+
+    fn update_start(&mut self, now: Time, members: &Membership) {
+        let is_told = members.follows_clock() || members.time_into_slot(now).is_some();
+        self.start = match self.start {
+            Some(start) if members.follows_clock() => Some(start.min(members.slot())),
+            None if self.is_over && is_told => Some(self.latest_start(members)),
+            start => start,
+        };
+    }
+
+    /// Hearing all of a large set would take longer than a turn lasts, so that is not tried.
+    fn update_wanted(&mut self, cx: &Cx, turn: Option<Slot>) {
+        let members = cx.members;
+        let small = turn.and_then(|it| members.epoch_of(it)).filter(|it| !quorum::is_large(it));
+        let all = small.map(|epoch| Quorum::new(&cx.config.seed, epoch, members.me()));
+        let recent = self.start.filter(|&start| *members.live_slots().start() <= start);
+        let sampled = recent.and_then(|start| {
+            let mut turns = coming_turns(members).filter(|&it| could_sign(start, it, members));
+            turns.find_map(|slot| match self.sets.get(&members.epoch_of(slot)?.first_slot()) {
+                Some(Verdict::Sampled(quorum)) => Some(quorum.clone()),
+                _ => None,
+            })
+        });
+        self.wanted = all.into_iter().chain(sampled).collect();
     }
 
     fn update_wait(&mut self, now: Time, members: &Membership) {
@@ -330,13 +451,15 @@ impl Inquiry {
         let witnesses = (self.answers.iter())
             .filter(|(peer, it)| epoch.validator(**peer).is_some() && it.counts(members));
         match witnesses.map(|(_, answer)| answer.slots[0]).min() {
-            Some(slot) if knows_start && !is_hidden => Verdict::Partial(quorum, slot),
+            Some(slot) if knows_start && !is_hidden && self.outweighs_twin(&quorum, members) => {
+                Verdict::Partial(quorum, slot)
+            }
             _ => Verdict::Unknown(quorum),
         }
     }
 
     fn ask(&mut self, cx: &mut Cx, peers: impl IntoIterator<Item = PeerId>) {
-        let awaited = || self.sets.values().filter_map(Verdict::awaited);
+        let awaited = || self.sets.values().filter_map(Verdict::awaited).chain(&self.wanted);
         if awaited().next().is_none() {
             return;
         }
@@ -356,15 +479,8 @@ impl Inquiry {
         let awaited =
             Vec::from_iter(self.sets.values().filter_map(Verdict::awaited).filter(is_own));
         let is_needed = |peer| !self.answers.get(&peer).is_some_and(|it| it.counts(members));
-        self.questions.reach_out(cx, &awaited, is_needed, links, rng);
+        self.questions.reach_out(cx, &awaited, &self.wanted, is_needed, links, rng);
     }
-}
-
-/// True if a node in the slot `start`, or an earlier one, may have signed `slot`. A block can be signed
-/// early: for one of the next rounds, or for the first round of one of the next heights.
-fn could_sign(start: Slot, slot: Slot, members: &Membership) -> bool {
-    let [round, first] = members.calendar().following(start, members.leeway() - 1);
-    slot <= round || (slot <= first && slot == members.calendar().before(slot, 0))
 }
 
 /// The most other validators that any set has.

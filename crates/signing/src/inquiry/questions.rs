@@ -22,7 +22,11 @@ const ASK_GAP: Duration = Duration::from_millis(1500);
 const RELAY_TIMEOUT: Duration = Duration::from_secs(6);
 /// A link that is dialled for a question needs no time of its own, since the answer comes before the peer lets go.
 const LINK_TIME: Duration = Duration::from_millis(500);
-/// Only this many of a set's candidates are dialled or relayed to, which is a large set's whole sample.
+/// Under the proposer's cap, so many dials take a few seconds, even if most go unanswered.
+const FEW_DIALS: usize = 8;
+/// With everybody up, an inquiry ends within this long, even under that cap.
+const CAPPED_DIALLING: Duration = Duration::from_secs(4);
+/// Unless a turn needs more, only this many of a set's candidates are dialled or relayed to, which is a large set's whole sample.
 const MAX_CANDIDATES: usize = 256;
 
 #[derive(Clone, Debug)]
@@ -35,12 +39,19 @@ pub(super) struct Questions {
     asked: BTreeMap<PeerId, (Time, swell_types::Slot)>,
     /// When each witness with no link was last dialled, or asked through a relay.
     tried_at: BTreeMap<PeerId, Time>,
+    /// How many witnesses are needed that have an address and no link.
+    absent: usize,
 }
 
 impl Questions {
     pub fn new(now: Time, nonce: [u8; 16]) -> Self {
         let (open, asked, tried_at) = Default::default();
-        Self { began_at: now, nonce, open, asked, tried_at }
+        Self { began_at: now, nonce, open, asked, tried_at, absent: 0 }
+    }
+
+    /// True if the inquiry has outlasted one publish's wait, and needs more dials than the proposer's cap allows.
+    pub fn needs_many_dials(&self, now: Time) -> bool {
+        self.absent > FEW_DIALS && now - self.began_at >= CAPPED_DIALLING
     }
 
     /// A question on the peer's earlier link was lost with that link.
@@ -67,10 +78,12 @@ impl Questions {
     }
 
     /// Tries the next witnesses that are needed and have no link. Those never tried go first.
+    /// Of the sets that a turn has `wanted`, every validator is tried.
     pub fn reach_out(
         &mut self,
         cx: &mut Cx,
         quorums: &[&Quorum],
+        wanted: &[Quorum],
         is_needed: impl Fn(PeerId) -> bool,
         links: &Links,
         rng: &mut impl Rng,
@@ -80,17 +93,17 @@ impl Questions {
         let retry = ((now - self.began_at) / 4).clamp(RETRY.0, RETRY.1);
         let mut seen = BTreeSet::new();
         let candidates = quorums.iter().flat_map(|it| it.candidates().iter().take(MAX_CANDIDATES));
-        let mut due = Vec::from_iter(candidates.copied().filter(|&peer| {
-            !cx.linked.contains(&peer)
-                && is_needed(peer)
-                && self.tried_at.get(&peer).is_none_or(|&at| now - at >= retry)
-                && seen.insert(peer)
-        }));
+        let candidates = candidates.chain(wanted.iter().flat_map(Quorum::candidates)).copied();
+        let is_absent = |&it: &PeerId| !cx.linked.contains(&it) && is_needed(it) && seen.insert(it);
+        let mut due = Vec::from_iter(candidates.filter(is_absent));
+        self.absent = due.iter().filter(|&&peer| !members.is_hidden(peer)).count();
+        due.retain(|peer| self.tried_at.get(peer).is_none_or(|&at| now - at >= retry));
         due.sort_by_key(|peer| self.tried_at.get(peer).copied());
         let (mut hidden, mut public): (Vec<_>, Vec<_>) =
             due.into_iter().partition(|&peer| members.is_hidden(peer));
 
-        let pace = quorums.iter().map(|quorum| dials_per_tick(cx, quorum)).max().unwrap_or(0);
+        let quorums = quorums.iter().copied().chain(wanted);
+        let pace = quorums.map(|quorum| dials_per_tick(cx, quorum)).max().unwrap_or(0);
         let untried = public.partition_point(|peer| !self.tried_at.contains_key(peer));
         public.truncate(pace.min(links.dial_budget).min(untried.max(1)));
         for peer in public {

@@ -20,11 +20,13 @@ fn a_new_chain_begins_at_once_with_everybody_and_after_a_wait_with_a_quorum() {
         [(true, 3, 0.0), (false, 3, 0.0), (true, 2, 3.0), (false, 2, 3.0)]
     {
         let mut net = Net::with(4, 4, follows_clock);
+        net.begin(0);
+        net.wipe(0);
         net.link(0, 1..=peers);
         net.run(wait);
-        assert!(!net.signs(10));
+        assert!(!net.signs(0));
         net.run(0.25);
-        assert!(net.signs(10));
+        assert!(net.signs(0));
     }
 }
 
@@ -32,12 +34,13 @@ fn a_new_chain_begins_at_once_with_everybody_and_after_a_wait_with_a_quorum() {
 fn with_no_answer_nothing_is_signed() {
     let mut net = Net::new(4);
     net.run(20.0);
-    assert!(!net.signs(20) && !net.nodes[0].signer.is_ready(net.now));
+    assert!(!net.signs(20) && !net.nodes[0].is_ready(net.now));
 }
 
 #[test]
 fn one_witness_is_enough_and_takes_only_the_slots_that_it_shows() {
     let mut net = Net::new(4);
+    net.start_earlier();
     net.show(11, [2]);
     net.link(0, 1..4);
     net.run(0.25);
@@ -48,11 +51,16 @@ fn one_witness_is_enough_and_takes_only_the_slots_that_it_shows() {
 
 #[test]
 fn a_minority_clears_only_the_slots_after_the_start_until_a_quorum_answers() {
-    let mut net = Net::new(4);
-    net.link(0, [1]);
+    let mut net = Net::with(8, 8, false);
+    net.begin(10);
+    net.show(3, [1]);
+    net.link(0, 1..4);
+    net.run(4.0);
+    assert_eq!([10, 11, 12].map(|slot| net.signs(slot)), [false; 3], "a twin may have the rest");
+    net.link(0, [4]);
     net.run(4.0);
     assert_eq!([10, 11, 12].map(|slot| net.signs(slot)), [false, false, true]);
-    net.link(0, [2]);
+    net.link(0, [5]);
     net.run(0.25);
     assert!(net.signs(10));
 }
@@ -60,11 +68,11 @@ fn a_minority_clears_only_the_slots_after_the_start_until_a_quorum_answers() {
 #[test]
 fn with_told_slots_a_minority_clears_later_slots_only_if_it_has_seen_the_chain_run() {
     for has_run in [false, true] {
-        let mut net = Net::with(4, 4, false);
+        let mut net = Net::with(8, 8, false);
         if has_run {
             net.report(1, Report::Header(net.header(2, 3).into()));
         }
-        net.link(0, [1]);
+        net.link(0, 1..5);
         net.run(4.0);
         [50, 51, 52].into_iter().for_each(|slot| net.begin(slot));
         assert_eq!([50, 51, 52].map(|slot| net.signs(slot)), [false, false, has_run]);
@@ -74,6 +82,7 @@ fn with_told_slots_a_minority_clears_later_slots_only_if_it_has_seen_the_chain_r
 #[test]
 fn slots_that_were_signed_under_a_wrong_clock_outlast_the_witnesses_restarts() {
     let mut net = Net::new(4);
+    net.start_earlier();
     let future = Vec::from_iter((0..200).map(|turn| 5000 + 4 * turn));
     (0..10).chain(future.clone()).for_each(|slot| net.show(slot, 1..4));
     net.run(1.25);
@@ -105,6 +114,7 @@ fn a_header_is_not_deleted_before_its_span_is_saved() {
 fn a_liar_takes_no_turn_with_a_forgery_or_by_pairing_distant_headers() {
     for (signer, last) in [(1, 11), (0, 90_000)] {
         let mut net = Net::new(4);
+        net.start_earlier();
         let span = ((*net.header(0, 1)).into(), (*net.header(signer, last)).into());
         net.tamper = Box::new(move |from, message| {
             if let (1, Signing::Answer { testimony }) = (from, message) {
@@ -120,6 +130,7 @@ fn a_liar_takes_no_turn_with_a_forgery_or_by_pairing_distant_headers() {
 #[test]
 fn witnesses_with_unread_disks_clear_nothing_and_are_asked_again() {
     let mut net = Net::new(4);
+    net.start_earlier();
     (1..3).for_each(|index| net.nodes[index].signer.on_custody_unread(true));
     net.link(0, 1..4);
     net.run(5.0);
@@ -133,7 +144,8 @@ fn witnesses_with_unread_disks_clear_nothing_and_are_asked_again() {
 #[test]
 fn answers_are_relayed_past_nat_and_a_relay_cannot_change_them() {
     for is_honest in [true, false] {
-        let mut net = Net::with(9, 2, true);
+        let mut net = Net::with(9, 2, false);
+        net.begin(10);
         net.show(11, 2..9);
         net.tamper = Box::new(move |from, message| {
             if let (1, false, Signing::SignedAnswer { testimony, .. }) = (from, is_honest, message)
@@ -152,8 +164,10 @@ fn a_large_sets_sample_is_carried_by_two_thirds_and_never_by_one_third() {
     let cases: [(Reachable, bool); 2] = [(|it| it % 10 > 2, true), (|it| it % 3 == 0, false)];
     for (reachable, signs) in cases {
         let mut net = Net { reachable, ..Net::new(600) };
+        net.begin(0);
+        net.wipe(0);
         net.run(if signs { 1.5 } else { 8.0 });
-        assert_eq!(net.signs(10), signs);
+        assert_eq!(net.signs(0), signs);
         assert!(net.links.len() / 2 < 128);
     }
 }

@@ -4,8 +4,8 @@ use super::*;
 
 #[test]
 #[should_panic(expected = "it would sign again")]
-fn known_issue_w2_a_wiped_node_refuses_a_slot_whose_only_witness_is_away() {
-    let mut net = Net::new(4);
+fn known_issue_w2_with_told_slots_a_wiped_node_refuses_a_slot_whose_only_witness_is_away() {
+    let mut net = Net::with(4, 4, false);
     net.show(10, [3]);
     net.link(0, 1..3);
     net.run(4.0);
@@ -53,8 +53,7 @@ fn known_issue_n_sign1_a_slot_between_two_that_were_signed_in_a_false_future_may
 }
 
 #[test]
-#[should_panic(expected = "both would sign")]
-fn known_issue_twins_that_a_partition_keeps_apart_do_not_both_sign() {
+fn twins_that_a_partition_keeps_apart_do_not_both_sign() {
     let sides = [1..2, 2..4].map(|peers| {
         let mut net = Net::new(4);
         net.link(0, peers);
@@ -74,7 +73,7 @@ fn a_flood_of_strangers_headers_takes_no_turn_from_a_validator() {
     }
     net.run(60.0);
     net.begin(9000);
-    net.wipe(0);
+    net.start_earlier();
     net.link(0, 1..4);
     net.run(0.25);
     assert!(net.signs(9000));

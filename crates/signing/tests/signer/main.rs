@@ -3,6 +3,8 @@
 mod evidence;
 mod limits;
 mod model;
+mod starts;
+mod takeovers;
 mod twins;
 
 use std::collections::BTreeSet;
@@ -27,6 +29,8 @@ struct Node {
     config: Config,
     /// The last [`Output::Witnessed`].
     disk: Vec<Span>,
+    /// The last [`Output::Missed`].
+    missed: Option<Slot>,
 }
 
 type Reachable = fn(usize) -> bool;
@@ -77,6 +81,14 @@ impl Net {
         net
     }
 
+    /// Node 0 starts with an empty disk, two slots before the current one. Only its evidence then decides on that.
+    fn start_earlier(&mut self) {
+        let slot = self.slot;
+        self.slot -= 2;
+        self.wipe(0);
+        self.begin(slot);
+    }
+
     /// A new process with an empty disk.
     fn process(&mut self, index: usize) -> Node {
         self.starts += 1;
@@ -85,7 +97,7 @@ impl Net {
         config.slots_follow_clock = self.follows_clock;
         let members = Membership::new(self.now, &config, self.epoch.clone(), self.slot);
         let signer = Signer::new(config.clone(), &members, self.now);
-        Node { signer, members, config, disk: Vec::new() }
+        Node { signer, members, config, disk: Vec::new(), missed: None }
     }
 
     fn wipe(&mut self, index: usize) {
@@ -123,6 +135,7 @@ impl Net {
                     self.link(from, [to.index()]);
                 }
                 Output::Witnessed(spans) => self.nodes[from].disk = spans,
+                Output::Missed(slot) => self.nodes[from].missed = Some(slot),
                 _ => {}
             }
         }
@@ -174,6 +187,10 @@ impl Net {
 }
 
 impl Node {
+    fn is_ready(&self, now: Time) -> bool {
+        self.signer.is_ready(now, &self.members)
+    }
+
     fn may_sign(&self, now: Time, slot: Slot) -> Result<(), PublishError> {
         let root = Commitment::new(9, [2; 32]).unwrap().root();
         self.signer.may_sign(now, &self.members, slot, Some(root))

@@ -40,16 +40,20 @@ enum Action {
     Cut(usize),
     /// Ends a pause or a cut.
     Mend(usize),
+    /// A partition begins or ends. It leaves host 0 with witness 1, and the other host with the rest.
+    Split,
     /// Host 0 dies, and all other faults end.
     End,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Breach {
-    /// This host would sign a second root, although an honest witness of the first has been up.
+    /// This host would sign a second root, although an honest witness of the first has been up, or a clock bounds it.
     SignsTwice(usize),
     /// Both hosts would sign, although they know of each other or share an honest witness.
     BothActive,
+    /// The two running processes have met, and one would sign a slot that the other would have signed since.
+    SharedSlot,
     /// The spare does not take over.
     Stuck,
 }
@@ -73,6 +77,8 @@ struct Process {
     /// The processes to which it believes that it has a link.
     linked: BTreeSet<usize>,
     has_met_twin: bool,
+    /// Once a twin has echoed its beacon, the slots that it would have signed since.
+    open_slots: Option<BTreeSet<Slot>>,
     starts: u8,
 }
 
@@ -85,6 +91,7 @@ struct State {
     links: BTreeMap<usize, (usize, Time)>,
     /// What waits for a pause or a cut to end, with its sender and its receiver.
     mail: Vec<(usize, usize, Report)>,
+    is_split: bool,
     actions_left: Option<u32>,
     breach: Option<Breach>,
 }
@@ -116,11 +123,13 @@ impl State {
             headers: Vec::new(),
             linked: BTreeSet::new(),
             has_met_twin: false,
+            open_slots: None,
             starts: 0,
         };
         let (processes, links, mail) = ((0..5).map(process).collect(), BTreeMap::new(), Vec::new());
         let (now, slot, actions_left, breach) = (Time::ZERO, FIRST_SLOT, None, None);
-        let mut state = Self { now, slot, processes, links, mail, actions_left, breach };
+        let mut state =
+            Self { now, slot, processes, links, mail, is_split: false, actions_left, breach };
         (0..5).for_each(|index| state.tell(index));
         state.act(Ticks(32));
         state
@@ -135,14 +144,15 @@ impl State {
     }
 
     fn are_well(&self, one: usize, other: usize) -> bool {
-        self.is(one, Health::Well) && self.is(other, Health::Well)
+        let are_parted = self.is_split && (one < 2) != (other < 2);
+        self.is(one, Health::Well) && self.is(other, Health::Well) && !are_parted
     }
 
     fn allows(&self, action: Action) -> bool {
         match action {
             End => self.actions_left == Some(0),
             _ if self.actions_left.unwrap_or(0) == 0 => false,
-            Ticks(_) | Advance | Start(_) | Restore(_) => true,
+            Ticks(_) | Advance | Start(_) | Restore(_) | Split => true,
             Replay => self.slot > FIRST_SLOT && !self.processes[0].node.config.slots_follow_clock,
             Sign => HOSTS.iter().any(|&host| self.would_sign(host, self.slot)),
             Crash(index) => !self.is(index, Health::Dead),
@@ -178,6 +188,10 @@ impl State {
                 self.judge();
                 self.tell(index);
             }
+            Split => {
+                self.is_split ^= true;
+                self.processes.iter_mut().for_each(|it| it.well_since = self.now);
+            }
             End => self.end(),
         }
         self.judge();
@@ -185,6 +199,9 @@ impl State {
 
     fn end(&mut self) {
         self.act(Crash(HOSTS[0]));
+        if self.is_split {
+            self.act(Split);
+        }
         for index in 1..5 {
             match self.processes[index].health {
                 Health::Well => {}
@@ -210,12 +227,14 @@ impl State {
     fn start(&mut self, index: usize) {
         self.set_health(index, Health::Dead);
         (0..5).for_each(|other| self.unlink(index, other));
+        self.processes[index].open_slots = None;
         let Process { node, headers, starts, has_met_twin, .. } = &mut self.processes[index];
         (*starts, *has_met_twin) = (*starts + 1, false);
         node.config.seed = *blake3::hash(&[index as u8, *starts]).as_bytes();
         node.config.last_signed =
             headers.last().filter(|_| HOSTS.contains(&index)).map(|it| it.slot);
         node.config.last_recorded = node.config.last_signed;
+        node.config.has_run = !headers.is_empty();
         let epoch = node.members.current_epoch().clone();
         node.members = Membership::new(self.now, &node.config, epoch, self.slot);
         node.signer = Signer::new(node.config.clone(), &node.members, self.now);
@@ -374,27 +393,38 @@ impl State {
     }
 
     fn judge(&mut self) {
+        for (host, slot) in HOSTS.into_iter().flat_map(|host| [0, 1].map(|it| (host, it))) {
+            let slot = Some(self.slot + slot).filter(|&slot| self.would_sign(host, slot));
+            self.processes[host].open_slots.iter_mut().for_each(|open| open.extend(slot));
+        }
         self.breach = self.breach.or(self.find_breach());
     }
 
     fn find_breach(&self) -> Option<Breach> {
+        if let [Some(one), Some(other)] = HOSTS.map(|it| &self.processes[it].open_slots)
+            && !one.is_disjoint(other)
+        {
+            return Some(Breach::SharedSlot);
+        }
         let well_since = |index: usize| match self.is(index, Health::Well) {
             true => self.processes[index].well_since,
             false => Time::NEVER,
         };
         let is_shared = |&it: &usize| {
             let since = HOSTS.into_iter().chain([it]).map(well_since).max();
-            since.is_some_and(|since| self.now - since > TICK)
+            !self.is_split && since.is_some_and(|since| self.now - since > TICK)
         };
         let are_aware =
             HOSTS.iter().all(|&it| self.processes[it].has_met_twin) || [1, 2].iter().any(is_shared);
-        if are_aware && HOSTS.iter().all(|&host| self.would_sign(host, self.slot + 1)) {
+        let both_sign = |slot| HOSTS.iter().all(|&host| self.would_sign(host, slot));
+        if are_aware && (both_sign(self.slot) || both_sign(self.slot + 1)) {
             return Some(Breach::BothActive);
         }
         let signs_twice = |&host: &usize| {
-            // No rule can help if the only honest witness was away when the host asked.
-            self.is(1, Health::Well)
-                && well_since(1) <= well_since(host)
+            // With told slots, no rule here can help if the only honest witness was away when the host asked.
+            let was_up = self.is(1, Health::Well) && well_since(1) <= well_since(host);
+            let is_parted = self.is_split && host == HOSTS[1];
+            ((was_up && !is_parted) || self.processes[host].node.config.slots_follow_clock)
                 && self.processes[1].headers.iter().any(|header| self.would_sign(host, header.slot))
         };
         HOSTS.into_iter().find(signs_twice).map(Breach::SignsTwice)
@@ -477,6 +507,15 @@ fn a_spare_that_stands_by() {
     check(&[Start(4), Ticks(32)], actions, 3);
     // The spare has lost its lease, so only the witnesses hold it back.
     check(&[Start(4), Ticks(32), Cut(4), Ticks(16)], actions, 3);
+}
+
+#[test]
+fn twins_that_have_met_and_that_a_partition_parts() {
+    let actions =
+        &[Ticks(4), Ticks(40), Sign, Advance, Split, Start(1), Start(2), Pause(0), Mend(0)];
+    check(&[Start(4), Ticks(32), Split], actions, 3);
+    // The spare has taken over on its side.
+    check(&[Start(4), Ticks(32), Split, Ticks(40), Advance, Ticks(4)], actions, 3);
 }
 
 #[test]

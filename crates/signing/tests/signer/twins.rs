@@ -5,7 +5,7 @@ use swell_types::wire::signing::Beacon;
 use super::*;
 
 /// Gives a process a prompt or a beacon, and returns its reply.
-fn hear(node: &mut Node, now: Time, beacon: Option<Beacon>) -> Option<Beacon> {
+pub fn hear(node: &mut Node, now: Time, beacon: Option<Beacon>) -> Option<Beacon> {
     node.signer.on_beacon(now, &node.members, PeerId(1), beacon.as_ref());
     std::iter::from_fn(|| node.signer.poll_output()).find_map(|output| match output {
         Output::Beacon(_, beacon) => Some(*beacon),
@@ -14,9 +14,9 @@ fn hear(node: &mut Node, now: Time, beacon: Option<Beacon>) -> Option<Beacon> {
 }
 
 /// Prompts `one`, and relays between the two until they fall silent.
-fn introduce<'a>(mut one: &'a mut Node, mut other: &'a mut Node, now: Time) {
+pub fn introduce<'a>(mut one: &'a mut Node, mut other: &'a mut Node, now: Time) {
     let mut beacon = hear(one, now, None);
-    for _ in 0..4 {
+    for _ in 0..5 {
         let Some(sent) = beacon else { return };
         beacon = hear(other, now, Some(sent));
         std::mem::swap(&mut one, &mut other);
@@ -39,7 +39,7 @@ fn the_active_process_wins_whatever_the_identifiers() {
         let mut spare = net.process(0);
         introduce(&mut net.nodes[0], &mut spare, net.now);
         assert_eq!(spare.may_sign(net.now, 10), Err(PublishError::Standby));
-        assert!(net.signs(10) && !spare.signer.is_ready(net.now));
+        assert!(net.signs(10) && !spare.is_ready(net.now));
     }
 }
 
@@ -115,10 +115,13 @@ fn a_spare_takes_over_at_once_unless_its_peers_have_restarted_and_the_twin_has_y
         net.nodes[0] = spare;
         net.run(3.0);
         net.link(0, 1..4);
-        net.run(if have_restarted { 6.75 } else { 0.25 });
+        net.run(if have_restarted { 6.25 } else { 0.25 });
+        assert!(!net.signs(10));
+        net.begin(20);
+        net.run(0.5);
         assert_eq!(net.signs(20), !have_restarted);
         net.run(3.0);
-        assert!(net.signs(10));
+        assert!(net.signs(20));
     }
 }
 
@@ -145,13 +148,14 @@ fn a_process_that_knows_of_a_twin_signs_only_while_a_peer_hears_it() {
 fn a_process_that_starts_with_its_peers_waits_for_the_twin_whose_signature_they_show() {
     for witness in 1..4 {
         let mut net = Net::new(4);
+        net.start_earlier();
         let span = [*net.header(0, 9); 2];
         let Node { signer, members, .. } = &mut net.nodes[witness];
         signer.on_read(members, &[span], false);
         net.link(0, 1..4);
         for _ in 0..27 {
             net.run(0.25);
-            assert!(!net.signs(20) && !net.nodes[0].signer.is_ready(net.now));
+            assert!(!net.signs(20) && !net.nodes[0].is_ready(net.now));
         }
         net.run(3.0);
         assert!(net.signs(10) && !net.signs(9));

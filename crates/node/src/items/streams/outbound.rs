@@ -95,7 +95,7 @@ enum State {
 pub struct Outbound {
     max_block_bytes: u64,
     max_pause: Duration,
-    /// One for each of this node's live slots at most.
+    /// One for each of this node's slots that is live, or that the guard has reserved, at most.
     own: BTreeMap<Slot, (Tape, State)>,
 }
 
@@ -177,7 +177,9 @@ impl Outbound {
     }
 
     /// Fails the streams whose slots are over, or that were left open. Gives what the engine must be told.
-    pub fn expire(&mut self, swarm: &Swarm) -> Vec<Input> {
+    ///
+    /// A clock can go back. So a stream's slot is forgotten only once the guard `refuses` it.
+    pub fn expire(&mut self, swarm: &Swarm, refuses: impl Fn(Slot) -> bool) -> Vec<Input> {
         let current = swarm.slot();
         let is_over = |slot| !swarm.live().members().is_time_for(slot);
         let mut inputs = Vec::new();
@@ -193,8 +195,7 @@ impl Outbound {
             tape.fail(error);
             inputs.extend(self.on_written(swarm, slot, &tape, Cut::Abandon));
         }
-        // A clock that goes back by less than the live slots must not free a slot.
-        self.own.retain(|slot, _| swarm.calendar().live(current).contains(slot));
+        self.own.retain(|slot, _| swarm.calendar().live(current).contains(slot) || !refuses(*slot));
         inputs
     }
 

@@ -1,0 +1,22 @@
+//! Which slots a process can sign while the chain is in a given one.
+
+use swell_types::{Membership, Slot};
+
+/// True if a node in the slot `start`, or an earlier one, may have signed `slot`. A block can be signed
+/// early: for one of the next rounds, or for the first round of one of the next heights.
+pub(crate) fn could_sign(start: Slot, slot: Slot, members: &Membership) -> bool {
+    let [round, first] = members.calendar().following(start, members.leeway() - 1);
+    slot <= round || (slot <= first && slot == members.calendar().before(slot, 0))
+}
+
+/// This node's turns that it could sign now, from the current slot on. One may come twice.
+pub(crate) fn coming_turns(members: &Membership) -> impl Iterator<Item = Slot> + '_ {
+    let following = |steps| members.calendar().following(members.slot(), steps);
+    (0..members.leeway()).flat_map(following).filter(|&slot| members.is_my_slot(slot))
+}
+
+/// The [coming turns](coming_turns), and those that have just passed and can still be signed.
+pub(crate) fn near_turns(members: &Membership) -> impl Iterator<Item = Slot> + '_ {
+    let past = members.slot().saturating_sub(members.leeway() - 1)..members.slot();
+    coming_turns(members).chain(past.filter(|&slot| members.is_my_slot(slot)))
+}

@@ -1,0 +1,174 @@
+//! Divides the slots between two processes with one key, so that no slot is open to both.
+//!
+//! The leases of [`twins`](crate::twins) keep them apart in time, but a slot outlasts a takeover. A partition
+//! can also leave each process with peers. This rule reads no clock, and so holds in both cases.
+//!
+//! A [voter](crate::voters) has one link to a key, and names its current slot in each answer. Its *vote* gives
+//! the process on that link the slots after that of its first answer, as far as that of its latest. Its votes on
+//! two links thus never overlap. A process that has met a twin signs only slots that a majority has given it.
+//!
+//! By the clock, a vote reaches as far ahead as a block may be early, so no block waits for one. Told slots
+//! may stand still, and a takeover would then lose all those slots. So there a vote ends with the voter's own slot.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use swell_types::seam::{Command, Links};
+use swell_types::wire::signing::Signing;
+use swell_types::{Membership, PeerId, Slot, Time};
+
+use crate::Cx;
+use crate::slots::{could_sign, near_turns};
+use crate::voters::Voters;
+
+/// By the clock, a vote lasts for a second at least, and is renewed this often.
+const RENEWAL: Duration = Duration::from_millis(500);
+/// A voter that has yet to be told the slot is asked again after a quarter of the slot's age, within these bounds.
+const RETRY: (Duration, Duration) = (Duration::from_millis(20), Duration::from_secs(1));
+/// A voter with no link is dialled this often, and a link to one is kept for this long after each tick.
+const DIAL_GAP: Duration = Duration::from_secs(3);
+const DIALS_PER_TICK: usize = 16;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Votes {
+    /// True once this process has proof of a living twin. Until then it needs no votes, and only notes them.
+    are_needed: bool,
+    /// True if a voter may have voted for a twin before its next link to this process.
+    are_contested: bool,
+    /// The voters of each set that has live slots or comes next, by its first slot.
+    voters: BTreeMap<Slot, Voters>,
+    /// The vote on each link that has had an answer.
+    votes: BTreeMap<PeerId, Vote>,
+    /// When each voter was last asked or dialled.
+    tried_at: BTreeMap<PeerId, Time>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Vote {
+    /// The slot in which a vote for a twin may have ended.
+    after: Option<Slot>,
+    /// The slot of the voter's latest answer.
+    until: Slot,
+}
+
+/// True if a vote that was given in the slot `given` reaches as far as `slot`.
+fn reaches(given: Slot, slot: Slot, members: &Membership) -> bool {
+    if members.follows_clock() { could_sign(given, slot, members) } else { slot <= given }
+}
+
+impl Vote {
+    fn is_free(&self, slot: Slot, members: &Membership) -> bool {
+        self.after.is_none_or(|after| !reaches(after, slot, members))
+    }
+}
+
+impl Votes {
+    /// True if this process may sign `slot`.
+    pub fn give(&self, slot: Slot, members: &Membership) -> bool {
+        self.most(slot, members, |it| it.is_free(slot, members) && reaches(it.until, slot, members))
+    }
+
+    /// True if the votes give `slot`, or will once the voters get there.
+    pub fn will_give(&self, slot: Slot, members: &Membership) -> bool {
+        self.most(slot, members, |it| it.is_free(slot, members))
+    }
+
+    /// True if this process has the links to most of the current set's voters, or needs none.
+    pub fn are_held(&self, members: &Membership) -> bool {
+        self.most(members.slot(), members, |_| true)
+    }
+
+    fn most(&self, slot: Slot, members: &Membership, test: impl Fn(&Vote) -> bool) -> bool {
+        let epoch = members.epoch_of(slot).unwrap_or(members.current_epoch());
+        let passes = |peer| self.votes.get(&peer).is_some_and(&test);
+        !self.are_needed
+            || self.voters.get(&epoch.first_slot()).is_some_and(|it| it.is_majority(passes))
+    }
+
+    /// A twin has answered one of this process's beacons.
+    pub fn on_twin(&mut self, members: &Membership) {
+        self.are_needed = true;
+        self.on_chain(members);
+    }
+
+    /// A twin may have taken the links that this process lacks.
+    pub fn on_absence(&mut self) {
+        self.are_contested |= self.are_needed;
+    }
+
+    /// A twin may have signed any slot so far.
+    pub fn forfeit(&mut self) {
+        self.are_contested = true;
+        self.votes.clear();
+    }
+
+    /// A link has begun or ended.
+    pub fn on_link(&mut self, peer: PeerId) {
+        self.votes.remove(&peer);
+        self.tried_at.remove(&peer);
+    }
+
+    /// A peer has named its slot in an answer on its own link.
+    pub fn on_answer(&mut self, peer: PeerId, slot: Slot, members: &Membership) {
+        // A voter that has just restarted may only guess its slot.
+        let present = slot.max(members.slot());
+        let first = self.are_contested.then_some(present);
+        let after = self.votes.get(&peer).map_or(first, |vote| vote.after.min(Some(present)));
+        self.votes.insert(peer, Vote { after, until: slot });
+    }
+
+    pub fn on_chain(&mut self, members: &Membership) {
+        self.voters.retain(|&first_slot, _| members.is_active(first_slot));
+        for epoch in members.epochs() {
+            if self.are_needed && members.is_active(epoch.first_slot()) {
+                let voters = || Voters::of(&members.key(), epoch);
+                self.voters.entry(epoch.first_slot()).or_insert_with(voters);
+            }
+        }
+    }
+
+    /// Asks the voters on new links, and those whose votes are too old for a turn that is not yet `signed`.
+    pub fn ask(&mut self, cx: &mut Cx, is_signed: impl Fn(Slot) -> bool) {
+        if !self.are_needed {
+            return;
+        }
+        let (now, members) = (cx.now, cx.members);
+        let has_use = near_turns(members).any(|slot| {
+            reaches(members.slot(), slot, members) && !is_signed(slot) && !self.give(slot, members)
+        });
+        let gap = match members.time_into_slot(now) {
+            Some(age) if !members.follows_clock() => (age / 4).clamp(RETRY.0, RETRY.1),
+            _ => RENEWAL,
+        };
+        for peer in self.voters.values().flat_map(Voters::peers) {
+            if cx.linked.contains(&peer)
+                && self.votes.get(&peer).is_none_or(|it| has_use && it.until != members.slot())
+                && self.tried_at.get(&peer).is_none_or(|&at| now - at >= gap)
+            {
+                self.tried_at.insert(peer, now);
+                // Any answer on this link is a vote, so the nonce need not be fresh.
+                cx.send(peer, Signing::Ask { nonce: [0; 16] });
+            }
+        }
+    }
+
+    /// Keeps a link to each voter.
+    pub fn on_tick(&mut self, cx: &mut Cx, links: &Links) {
+        self.are_contested |= self.are_needed && self.are_held(cx.members);
+        let mut absent = Vec::new();
+        for peer in self.voters.values().flat_map(Voters::peers) {
+            let tried_at = self.tried_at.get(&peer).copied();
+            if cx.linked.contains(&peer) {
+                cx.command(Command::Keep(peer, DIAL_GAP));
+            } else if tried_at.is_none_or(|at| cx.now - at >= DIAL_GAP) {
+                absent.push((tried_at, peer));
+            }
+        }
+        absent.sort_unstable();
+        absent.dedup();
+        for (_, peer) in absent.into_iter().take(DIALS_PER_TICK.min(links.dial_budget)) {
+            self.tried_at.insert(peer, cx.now);
+            cx.command(Command::Dial(peer, DIAL_GAP));
+        }
+    }
+}
