@@ -1837,8 +1837,8 @@ fn server(chain: &ChainId, key: &SecretKey) -> Arc<ServerConfig> {
             identity,
         )));
     tls.alpn_protocols = vec![
-        [&b"swell\x03"[..], &chain.0, b"v"].concat(),
-        [&b"swell\x03"[..], &chain.0, b"f"].concat(),
+        [&b"swell"[..], &[*swell_protocol::wire::VERSIONS.end()], &chain.0, b"v"].concat(),
+        [&b"swell"[..], &[*swell_protocol::wire::VERSIONS.end()], &chain.0, b"f"].concat(),
     ];
     tls.send_tls13_tickets = 0;
     let mut config = ServerConfig::with_crypto(Arc::new(
@@ -1919,7 +1919,8 @@ fn follower(chain: &ChainId, key: &SecretKey) -> ClientConfig {
         .with_client_cert_resolver(Arc::new(
             rustls::client::AlwaysResolvesClientRawPublicKeys::new(identity),
         ));
-    tls.alpn_protocols = vec![[&b"swell\x03"[..], &chain.0, b"f"].concat()];
+    tls.alpn_protocols =
+        vec![[&b"swell"[..], &[*swell_protocol::wire::VERSIONS.end()], &chain.0, b"f"].concat()];
     let mut config =
         ClientConfig::new(Arc::new(crypto::rustls::QuicClientConfig::try_from(tls).unwrap()));
     config.transport_config(server(chain, key).transport.clone());

@@ -377,7 +377,9 @@ impl Driver {
     }
 
     pub fn is_ready(&self) -> bool {
-        self.swarm().is_ready() && !self.is_set_disputed() && self.store().lasting_fault().is_none()
+        self.swarm().is_ready()
+            && !self.lacks_set(self.swarm().slot())
+            && self.store().lasting_fault().is_none()
     }
 
     /// Takes the chain's word. Its first in this process ends the guess, even if it names the same slot or an earlier one.

@@ -50,6 +50,9 @@ const DRAINING: &str = "this node is draining, and confirms nothing new; wipe it
 /// What they say of a node whose last validator set is over.
 const SET_ENDED: &str = "this node's validator set has ended; give it the next one";
 
+/// What they say of a node that knows of its slot's validator set, and does not have it.
+const LACKS_SET: &str = "this node lacks the validator set of its slot; see swell status";
+
 impl Driver {
     /// What to tell the operator of a node that is not ready, unless it only lacks peers.
     pub fn cause_of_unreadiness(&self) -> Option<&'static str> {
@@ -59,6 +62,7 @@ impl Driver {
             (swarm.is_draining(), DRAINING),
             (self.is_set_disputed(), DISPUTED),
             (self.has_set_ended(), SET_ENDED),
+            (self.lacks_set(swarm.slot()), LACKS_SET),
             (swarm.is_outvoted(), OUTVOTED),
             (swarm.is_outvoted_on_settings(), OTHER_SETTINGS),
             (swarm.is_behind(), BEHIND),
