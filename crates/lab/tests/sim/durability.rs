@@ -1,12 +1,14 @@
 //! Supplies, drains, replaced disks and expiry. Each test plants a bug that one check must catch, in
 //! a run that is clean without the bug.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
+use swell_codec::{Chunk, Root};
 use swell_lab::plan::{Overrides, Plan};
 use swell_lab::scenario::Scenario;
 use swell_protocol::custody::{self, DiskJob, DiskNews};
-use swell_protocol::{Claim, Engine, Input, Output, PeerId, Time, live};
+use swell_protocol::{Claim, Engine, Input, Output, PeerId, Time, ToSave, live};
 
 use crate::harness::{Meddler, plan, run, run_meddled};
 use crate::planted::{AcknowledgeBeforeSync, is_caught};
@@ -42,9 +44,9 @@ fn confirming_a_supply_before_the_sync_is_caught() {
     is_caught::<AcknowledgeBeforeSync>(plan(4, rest), "P5d");
 }
 
-/// Reports a block that it has taken over as saved, and saves nothing.
+/// Reports a block that it has taken over as saved, and saves nothing. It answers reads from its memory.
 #[derive(Default)]
-struct DropAdoptedBlocks;
+struct DropAdoptedBlocks(BTreeMap<Root, Vec<Chunk>>);
 
 impl Meddler for DropAdoptedBlocks {
     fn output(&mut self, now: Time, output: Output, swarm: &mut dyn Engine) -> Option<Output> {
@@ -55,7 +57,19 @@ impl Meddler for DropAdoptedBlocks {
                 .iter()
                 .any(|it| matches!(it, Claim::Pinned { .. } | Claim::Fetched { .. }))
         {
+            self.0.entry(save.commitment.root()).or_default().extend(match &save.chunks {
+                ToSave::Pieces(pieces) => pieces.chunks.clone(),
+                ToSave::FromBlock(block, indexes) => {
+                    indexes.iter().map(|it| block.chunk(it)).collect()
+                }
+            });
             swarm.handle(now, DiskNews::Saved(save.id, Ok(())).into());
+            return None;
+        } else if let Output::Disk(DiskJob::Load(root, wanted)) = &output
+            && let Some(chunks) = self.0.get(root)
+        {
+            let read = chunks.iter().filter(|chunk| wanted.contains(chunk.index())).cloned();
+            swarm.handle(now, DiskNews::Loaded(*root, Ok(read.collect())).into());
             return None;
         }
         Some(output)
