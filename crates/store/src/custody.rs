@@ -59,6 +59,8 @@ pub(crate) struct Addition {
 struct Writer {
     next_segment: u64,
     tail: Option<Tail>,
+    /// True if the last compaction could not be written.
+    has_copy_failed: bool,
 }
 
 /// The segment that is being appended to.

@@ -1,4 +1,4 @@
-//! Directories of format 3. The stores of three earlier commits wrote those in `format-3`, which must never be made anew.
+//! Directories of earlier formats. Earlier commits wrote those in `format-3` and `format-4`, which must never be made anew.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -14,8 +14,12 @@ use crate::rig::Held;
 use crate::{Block, Store, chain, files, open};
 
 fn written_by(commit: &str) -> MemoryDisk {
+    directory(&format!("format-3/{commit}"))
+}
+
+fn directory(path: &str) -> MemoryDisk {
     let disk = MemoryDisk::default();
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/storage/format-3").join(commit);
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/storage").join(path);
     for entry in folder.read_dir().unwrap().map(Result::unwrap) {
         let file = disk.create(entry.file_name().to_str().unwrap()).unwrap();
         file.write_at(0, &std::fs::read(entry.path()).unwrap()).unwrap();
@@ -198,5 +202,30 @@ fn a_record_of_rounds_is_kept_only_if_the_release_that_wrote_it_was_the_last_to_
         disk.create("rounds").unwrap();
         (0..2).for_each(|_| drop(open(&disk)));
         assert_eq!(disk.open("rounds").is_ok(), is_kept, "{commit}");
+    }
+}
+
+/// A real process published the first block in slot 300, and was supplied with the second.
+#[test]
+fn a_directory_of_format_4_opens_whole_also_after_a_power_cut() {
+    let pin = Claim::Pinned { slot: Some(300), floor: 0, takes_room: false };
+    for changes in 0..8 {
+        let below = directory("format-4/2e02cc78");
+        below.create("rounds").unwrap();
+        let disk = FaultyDisk::new(Arc::new(below.clone()), Unsynced::Torn(changes));
+        disk.cut_power_after(changes);
+        drop((open(&disk), disk));
+        let store = open(&below);
+        let claims =
+            [Claim::Published { header: Block::of(300, block(1).encoded).header }, pin.clone()];
+        for (block, claim) in [block(1), block(2)].into_iter().zip(claims) {
+            let (found, age) = store.held(block.root()).claims[&claim.key()].clone();
+            assert!(found == claim && (1..5).contains(&age.as_secs()), "{found:?}, {age:?}");
+            assert!(block.load(&store).chunks.starts_with(&block.pieces(0..32).chunks));
+        }
+        assert_eq!((store.health(), store.heard().reached), (Ok(()), 300));
+        assert!(
+            store.guard().record(300, block(2).root()).is_err() && below.open("rounds").is_ok()
+        );
     }
 }

@@ -246,3 +246,18 @@ fn a_restarted_process_with_no_descriptors_saves_to_the_segment_that_it_has_open
     drop((store, disk));
     assert!(blocks.iter().all(|block| block.load(&open(&below)) == block.pieces(0..32)));
 }
+
+#[test]
+fn a_compaction_that_does_not_fit_does_not_cost_each_later_save_a_segment() {
+    let (disk, kept) = (MemoryDisk::default(), Block::new(5, 300_000));
+    let store = open(&disk);
+    store.supply(1, &Block::new(1, 900_000).encoded).unwrap();
+    [5, 90].into_iter().for_each(|slot| store.supply(slot, &kept.encoded).unwrap());
+    disk.set_capacity(disk.used_bytes() + 200_000);
+    store.prune(50);
+    (0..5).for_each(|it| store.supply(90, &Block::new(90 + it, 3_000).encoded).unwrap());
+    assert_eq!(files(&disk, ".custody").len(), 3);
+    disk.set_capacity(u64::MAX);
+    (0..2).for_each(|_| store.pass(1));
+    assert!(disk.used_bytes() < 600_000);
+}

@@ -21,10 +21,16 @@ impl Custody {
             let files = self.index().remove_segments(&gone);
             drop(files);
         }
+        let may_copy = may_copy && !writer.has_copy_failed;
         drop(writer);
         if may_copy {
             self.copy(plan.moves);
         }
+    }
+
+    /// Allows another compaction after one that failed. Each failure ends a segment, so this must be rare.
+    pub fn allow_copying(&self) {
+        locked(&self.writer).has_copy_failed = false;
     }
 
     fn remove(&self, number: u64) -> bool {
@@ -46,7 +52,10 @@ impl Custody {
         }
         match self.append(additions, Position::default()) {
             Ok(()) => moved.iter().for_each(|(root, parts)| self.index().drop_parts(*root, parts)),
-            Err(error) => tracing::debug!(%error, "a sparse segment was not compacted"),
+            Err(error) => {
+                tracing::debug!(%error, "a sparse segment was not compacted");
+                locked(&self.writer).has_copy_failed = true;
+            }
         }
     }
 }

@@ -204,6 +204,9 @@ impl Store {
     }
 
     fn free_space(&self, has_ticked: bool) {
+        if has_ticked {
+            self.custody.allow_copying();
+        }
         let index = self.custody.index();
         let is_due = index.may_have_garbage && (has_ticked || index.len() <= SMALL_INDEX);
         drop(index);
