@@ -8,13 +8,21 @@ use swell_protocol::wire::{Field, Malformed};
 pub(crate) const FORMAT_VERSION: u32 = 4;
 
 const PINNED: u8 = 1;
+const COPIED: u8 = 4;
 
 /// Reads one claim.
 pub(crate) fn claim(input: &mut Bytes) -> Result<Claim, Malformed> {
-    if input.first() != Some(&PINNED) {
-        return Claim::read(input);
+    match input.first() {
+        Some(&PINNED) => {
+            let (_, slot): (u8, _) = Field::read(input)?;
+            // The pin may have been live, and then it must not fill the room for old blocks.
+            Ok(Claim::Pinned { slot, floor: 0, takes_room: false })
+        }
+        Some(&COPIED) => {
+            let (_, (header, left_ms)): (u8, _) = Field::read(input)?;
+            // It may rest on one liar's word.
+            Ok(Claim::Copied { header, left_ms, is_accepted: false })
+        }
+        _ => Claim::read(input),
     }
-    let (_, slot): (u8, _) = Field::read(input)?;
-    // The pin may have been live, and then it must not fill the room for old blocks.
-    Ok(Claim::Pinned { slot, floor: 0, takes_room: false })
 }

@@ -23,7 +23,8 @@ wire_enum! {
         3 => Certified { certificate: Arc<Certificate> },
         /// Repair has copied the block because enough peers list it: its slot had expired, or its proposer
         /// was unknown. Those peers owed it for `left_ms` more, so this node lists it for that long.
-        4 => Copied { header: Header, left_ms: u64 },
+        /// Unless the header `is_accepted`, those peers may all be liars.
+        4 => Copied { header: Header, left_ms: u64, is_accepted: bool },
         /// The node has taken over a promise that had `left_ms` left. The peer `from` has handed it over
         /// in a drain, or has returned the record of one of this node's own pins.
         5 => Adopted { from: PublicKey, slot: Option<Slot>, left_ms: u64 },
@@ -64,7 +65,9 @@ impl Claim {
     /// The header that this node has accepted, if the claim has one.
     pub fn header(&self) -> Option<&Header> {
         match self {
-            Self::Published { header } => Some(header),
+            Self::Published { header } | Self::Copied { header, is_accepted: true, .. } => {
+                Some(header)
+            }
             Self::Certified { certificate } => Some(&certificate.header),
             _ => None,
         }

@@ -144,6 +144,17 @@ impl Custody {
         self.parts.evidence(&self.env(wait.end, members), root, slot, wait.start).absence()
     }
 
+    /// True if the term of every block of a slot is over. `knows_headers` says that this node lacks no header that peers owe.
+    pub fn is_slot_expired(
+        &self,
+        now: Time,
+        members: &Membership,
+        slot: Slot,
+        knows_headers: bool,
+    ) -> bool {
+        self.keeper().is_slot_expired(&self.env(now, members), slot, knows_headers)
+    }
+
     /// A root's latest header whose signer has its slot. An error is `Held` or `CatchingUp`, and means "ask again".
     pub fn header(
         &self,

@@ -46,6 +46,7 @@ impl Parts {
         Local {
             reached: self.keeper.reached(),
             aged: self.keeper.aged_slot(cx.now),
+            lasting: self.keeper.lasting_slot(cx),
             knows_headers: self.keeper.knows_headers(cx),
             awaits_poll: self.keeper.awaits_poll(),
         }

@@ -33,18 +33,13 @@ fn owing_epochs<'a>(cx: &Env<'a>, named_slot: Option<Slot>) -> Vec<&'a Epoch> {
 impl Parts {
     /// The evidence on a root of which nothing is known.
     pub fn general_evidence(&self, cx: &Env) -> Evidence {
-        let Env { config, members, view, .. } = cx;
+        let Env { members, view, .. } = cx;
         let is_caught_up = view.is_caught_up(members);
-        // Nothing expires by the slot that a node has guessed at its start.
-        let untold = config.earliest_slot.filter(|_| members.time_into_slot(Time::ZERO).is_none());
-        let own = if is_caught_up { untold.unwrap_or(members.slot()) } else { 0 };
-        let slot = own.max(view.proven);
-
         Evidence {
             ledger: Ledger { may_hold: self.keeper.is_unread(), ..Ledger::default() },
             network: Network {
                 is_current: is_caught_up && !view.has_left,
-                retained_from: members.calendar().oldest_for_clients(members.expiry_slot(slot)),
+                retained_from: self.keeper.retained_from(cx),
                 aged: view.aged,
             },
             ..Evidence::default()

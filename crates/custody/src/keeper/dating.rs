@@ -57,7 +57,7 @@ pub(super) struct Dating {
 }
 
 /// True if more slots have begun since an earlier time and slot than their duration explains.
-pub(super) fn has_outrun(cx: &Cx, (at, slot): (Time, Slot)) -> bool {
+fn has_outrun(cx: &Cx, (at, slot): (Time, Slot)) -> bool {
     let (calendar, slots) =
         (cx.members.calendar(), (cx.now - at).div_duration_f64(cx.config.slot_duration) as u64);
     cx.members.slot() > calendar.after(slot, slots + calendar.leeway)

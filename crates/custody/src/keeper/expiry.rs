@@ -1,12 +1,14 @@
 //! Follows the slot: deletes what has ended, and says which validator sets stay.
 
+mod terms;
+
 use std::time::Duration;
 
 use swell_types::{BlockId, Config, Membership, Slot, Time};
 
+pub(super) use self::terms::is_term_over;
 use super::Keeper;
-use super::dating::has_outrun;
-use crate::cx::Cx;
+use crate::cx::{Cx, Env};
 use crate::ledger::{Blocks, OnDisk};
 use crate::{DiskJob, Output};
 
@@ -44,8 +46,12 @@ pub(super) struct Expiry {
     /// The highest slot that this disk has ever reached.
     pub reached: Slot,
     pub started: (Time, Slot),
-    /// True if the clock's slots have run ahead of this process's running time.
-    pub has_leapt: bool,
+    /// The last slot that was no guess. Unlike the retention's, it does not stop at the end of a set.
+    told: Option<Slot>,
+    /// The first slot in which this process had caught up.
+    pub in_step_from: Option<Slot>,
+    /// Every slot after this one has begun while this process ran.
+    seen_after: Option<Slot>,
     scan: Scan,
     unread: Unread,
     swept_at: Time,
@@ -98,15 +104,22 @@ impl Keeper {
         }
         let (slot, retention) = (cx.members.slot(), &self.ledger.retention);
         let (previous, mut first_to_review) = (retention.slot(), retention.oldest());
-        let is_jump = retention.is_jump(previous, cx.members.expiry_slot(slot));
-        self.ledger.on_slot(cx.now, cx.members.expiry_slot(slot));
+        let told = self.expiry.told.replace(slot).unwrap_or(previous);
+        let expiry_slot = cx.members.expiry_slot(slot);
+        let is_jump = retention.is_jump(told, slot) || retention.is_jump(previous, expiry_slot);
+        self.ledger.on_slot(cx.now, expiry_slot, cx.view.supported);
         if std::mem::replace(&mut self.expiry.scan, Scan::NewSteps) == Scan::AllClaims {
-            self.ledger.find_jumps(cx.now, None);
+            self.ledger.find_jumps(cx.now, None, slot);
+            self.judge_copies(cx);
             first_to_review = 0;
         } else if is_jump {
-            self.ledger.find_jumps(cx.now, Some(previous));
+            self.ledger.find_jumps(cx.now, Some(previous), slot);
         }
-        self.expiry.has_leapt = has_outrun(cx, self.expiry.started);
+        if cx.view.is_caught_up(cx.members) {
+            self.expiry.in_step_from.get_or_insert(slot);
+            let reached = cx.view.poll.map(|poll| poll.reached.max(self.expiry.reached));
+            self.expiry.seen_after = self.expiry.seen_after.or(reached);
+        }
         if slot > self.expiry.reached {
             self.set_reached(cx, slot);
         }
@@ -123,9 +136,27 @@ impl Keeper {
         cx.disk(DiskJob::Reached(slot));
     }
 
+    /// True if a slot has first begun while this process ran, so that its age is known.
+    pub(super) fn has_seen_begin(&self, slot: Slot) -> bool {
+        self.expiry.seen_after.is_some_and(|first| slot > first)
+    }
+
+    /// The value of [`Local::lasting`](crate::view::Local::lasting).
+    pub(crate) fn lasting_slot(&self, cx: &Env) -> Slot {
+        let retention = &self.ledger.retention;
+        match cx.config.slots_follow_clock {
+            true => Slot::MAX,
+            false => retention.slot_before(cx.now, retention.kept()).unwrap_or(0),
+        }
+    }
+
     pub(super) fn tick_expiry(&mut self, cx: &mut Cx) {
         self.follow_slot(cx);
         self.give_slots(cx);
+        if cx.members.epochs().iter().any(|epoch| !epoch.answers_any_slot()) {
+            // A chain's own schedule gives no notice when it has decided a slot.
+            self.judge_candidates(cx);
+        }
         let elapsed = cx.now - self.expiry.swept_at;
         if elapsed >= SWEEP_EVERY {
             self.expiry.swept_at = cx.now;

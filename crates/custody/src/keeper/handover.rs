@@ -14,6 +14,7 @@ use swell_types::wire::List;
 use swell_types::wire::repair::{ROOTS_PER_MESSAGE, Repair, confirmation};
 use swell_types::{ClaimKey, DiskError, IndexSet, Offence, PeerId, Signature, Slot, Term, Time};
 
+use super::expiry::is_term_over;
 use super::repairing::Round;
 use super::{Keeper, validator_key};
 use crate::DiskJob;
@@ -72,14 +73,6 @@ fn sure_set(cx: &Cx) -> Option<u64> {
 pub(super) fn last_slot_kept(cx: &Cx, slot: Slot) -> Slot {
     let calendar = cx.members.calendar();
     *calendar.until(slot, calendar.retained()).end()
-}
-
-/// This node's own slot may be false, or may stand still, so only its peers' slots end a debt.
-fn has_expired(cx: &Cx, debt: &Debt) -> bool {
-    let is_set_known_to_peers = cx.view.unknown_set_from.is_some();
-    let proven = cx.view.proven;
-    let slot = if is_set_known_to_peers { proven } else { cx.members.expiry_slot(proven) };
-    !debt.is_undated && cx.now >= debt.until && debt.slot < cx.members.calendar().oldest(slot)
 }
 
 /// True if these peers cannot all be liars. A node with two thirds of the stake needs most of the rest.
@@ -189,7 +182,7 @@ impl Keeper {
                 ledger.get(root).is_some_and(is_on_disk) || self.saving.buffer.get(root).is_some();
             // A follower confirms only supplies. Nobody takes those over, so they must expire.
             let is_pinned = ledger.get(root).is_some_and(|it| it.lease(ClaimKey::Pinned).is_some());
-            has_expired(cx, debt)
+            (!debt.is_undated && is_term_over(cx, debt.slot, debt.until))
                 || (cx.is_follower() && !is_pinned)
                 || (!is_held && self.jobs.is_unawaited(root))
         };

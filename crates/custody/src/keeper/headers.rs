@@ -18,6 +18,11 @@ const ROOTS_PER_SLOT: usize = 2;
 /// With so many claims, and three for each block that a retention can have, the ledger takes only the headers of live slots.
 const MAX_CLAIMS: usize = 1 << 18;
 
+/// The number of claims at which the ledger is full.
+pub(super) fn claim_room(cx: &Cx) -> usize {
+    MAX_CLAIMS.max(3 * cx.members.max_proposers() * cx.members.calendar().kept() as usize)
+}
+
 impl Keeper {
     /// A peer's reply to a search has brought a header.
     pub(crate) fn on_header(&mut self, cx: &mut Cx, header: Checked<Header>) {
@@ -44,9 +49,20 @@ impl Keeper {
         if !self.is_accepted(&header) && header.slot >= cx.members.oldest_slot() {
             self.accept(cx, header);
         }
+        self.accept_copy(cx, &header);
         let Some(entry) = self.ledger.get(header.commitment.root()) else { return };
-        let latest = entry.lease(ClaimKey::Certified).and_then(|lease| lease.claim.slot());
-        if self.is_accepted(&header) && latest < Some(header.slot) {
+        let is_better = match entry.lease(ClaimKey::Certified).map(|lease| &lease.claim) {
+            Some(Claim::Certified { certificate: stored }) if stored.header.slot == header.slot => {
+                // A late validator set may have made the stored one void.
+                *stored != certificate
+                    && cx
+                        .members
+                        .schedule_of(header.slot)
+                        .is_some_and(|epoch| stored.verify(&cx.config.chain, epoch).is_err())
+            }
+            stored => stored.and_then(Claim::slot) < Some(header.slot),
+        };
+        if self.is_accepted(&header) && is_better {
             self.ledger.claim(cx.now, header.commitment, Claim::Certified { certificate });
             self.review(cx, header.commitment.root());
         }
@@ -68,8 +84,7 @@ impl Keeper {
     }
 
     pub(super) fn is_full(&self, cx: &Cx) -> bool {
-        let blocks = cx.members.max_proposers() * cx.members.calendar().kept() as usize;
-        self.ledger.claim_count() >= MAX_CLAIMS.max(3 * blocks)
+        self.ledger.claim_count() >= claim_room(cx)
     }
 
     /// The reason why a header cannot be accepted on its signature alone.
@@ -111,10 +126,14 @@ impl Keeper {
         let epoch = cx.members.epoch_of(header.slot);
         let takes_part =
             cx.is_follower() || epoch.is_some_and(|it| it.find(&cx.members.key()).is_some());
+        let oldest = self.ledger.retention.oldest();
+        // A node that has once been in step still owes the verdicts of the slots in which it lagged.
+        let first_due = self.expiry.in_step_from.unwrap_or(Slot::MAX);
+        let first_due = first_due.min(self.repairing.first_attended_slot);
         let entry = self.ledger.get_mut(root).expect("it has just been claimed");
-        entry.unreported.retain(|block| block.slot >= cx.members.oldest_slot());
+        entry.unreported.retain(|block| block.slot >= oldest);
         entry.unreported.insert(header.id());
-        entry.is_verdict_due |= takes_part && header.slot >= self.repairing.first_attended_slot;
+        entry.is_verdict_due |= takes_part && header.slot >= first_due;
         if header.proposer == cx.members.key() {
             self.drain.add(cx.now, root);
         }

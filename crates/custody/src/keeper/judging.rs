@@ -3,6 +3,9 @@
 //! Unasked, a node keeps only a block that its scheduled proposer has signed, or that over a third of the stake
 //! lists. A block of an expired slot always needs that third, and its copy is listed only for as long as those
 //! peers still owed it. Otherwise nodes would renew each other's copies for ever.
+//!
+//! Where the listers may all be liars and the node can hear no more, it keeps the block in a bounded room. It accepts
+//! the header only if that is scheduled. Otherwise it does not give, list or sign for it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,20 +15,25 @@ use swell_types::seam::Command;
 use swell_types::{Claim, ClaimKey, Dropped, Epoch, Header, PeerId, Slot};
 
 use super::Keeper;
+use super::headers::claim_room;
 use super::repairing::Round;
 use super::supplies::weight;
 use crate::cx::Cx;
 use crate::repair::{Candidate, Fate};
+use crate::view::MAX_LEAD_RETENTIONS;
 
 /// A block of an expired slot is not worth a fetch with less than this left.
 const LEAST_LEFT: Duration = Duration::from_secs(1);
 
 /// How much the listers of a candidate can be trusted.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Support {
     TooLittle,
     /// They may all lie, but this node can hear no more: it is a follower, or its own stake completes the third.
     Likely,
+    /// They are those on whom this node must rely: all of a follower's upstreams, or over two thirds of the
+    /// others beside a node that has most of the stake.
+    ReliedOn,
     IncludesHonest,
 }
 
@@ -83,23 +91,27 @@ impl Keeper {
             self.candidates.remove(&header);
             return false;
         }
-        let frontier = cx.frontier();
-        let is_expired = header.slot < cx.members.calendar().oldest_for_clients(frontier);
+        let is_expired = header.slot < cx.members.calendar().oldest_for_clients(cx.frontier());
         let objection = self.objection(cx, &header);
         let (left, support) = (candidate.owed_until - cx.now, self.support(cx, candidate));
-        let is_vouched =
-            objection == Some(Dropped::ExtraRoot) && support == Support::IncludesHonest;
-        if !is_expired && (objection.is_none() || is_vouched) {
+        let is_early = header.slot > *cx.members.live_slots().end();
+        let has_slot = cx.members.has_slot(header.slot, &header.proposer);
+        // Only an honest lister shows that the chain has been in a slot that this node has yet to reach.
+        let is_accepted = support == Support::IncludesHonest
+            || (!is_early
+                && has_slot.unwrap_or(
+                    support == Support::ReliedOn || header.proposer == cx.members.key(),
+                ));
+        if !is_expired && objection.is_none() {
             self.accept(cx, header);
             return true;
         }
         let key = ClaimKey::Copied(header.slot, header.proposer);
-        let is_copied = self.ledger.get(root).is_some_and(|entry| entry.lease(key).is_some());
-        let was_deleted = self.ledger.tombstones.get(root).is_some_and(|tombstone| {
-            tombstone.latest_slot.is_none_or(|latest| latest >= header.slot)
-        });
+        let copy = self.ledger.get(root).and_then(|entry| entry.lease(key));
+        let is_copied = copy.is_some_and(|it| it.claim.header().is_some() || !is_accepted);
+        let was_deleted = self.ledger.tombstones.covers(root, header.slot);
         let is_over = is_expired && (left < LEAST_LEFT || was_deleted);
-        let epoch = cx.members.epoch_of(header.slot);
+        let epoch = cx.members.schedule_of(header.slot);
         let is_for_others = !cx.is_follower()
             && !may_lack_set(cx, header.slot, candidate.set_from, candidate.listers())
             && epoch.is_some_and(|epoch| {
@@ -107,34 +119,86 @@ impl Keeper {
                     && epoch.may_propose(header.slot, &header.proposer)
             });
         // A node that is behind reads the lists again when it has caught up, and can judge more of them then.
-        let is_early = header.slot > *cx.members.live_slots().end();
         let may_be_behind =
             cx.view.is_behind(cx.members) || (is_early && !cx.view.is_caught_up(cx.members));
         if is_copied || is_over || may_be_behind || is_for_others {
             self.candidates.set_fate(&header, Fate::Settled);
             return false;
         }
+        // A chain that replays has been further. A header beyond that would keep its block for ever.
+        let reached = cx.view.poll.filter(|_| !cx.is_follower()).map_or(0, |poll| poll.reached);
+        let is_far = is_early && header.slot > *cx.members.calendar().live(reached).end();
         let is_justified = match support {
             Support::IncludesHonest => true,
-            Support::Likely if objection != Some(Dropped::OversizedHeader) => {
-                cx.members.held_keys().any(|&key| key == header.proposer)
+            Support::Likely | Support::ReliedOn => {
+                // A proposer's own word adds no root to its slot.
+                let is_seconded = || {
+                    candidate.listers().any(|it| {
+                        cx.is_follower() || cx.members.key_of(it) != Some(header.proposer)
+                    })
+                };
+                !is_far
+                    && (objection != Some(Dropped::ExtraRoot) || is_seconded())
+                    && objection != Some(Dropped::OversizedHeader)
+                    && cx.members.held_keys().any(|&key| key == header.proposer)
             }
-            _ => false,
+            Support::TooLittle => false,
         };
         if !is_justified {
             self.candidates.set_fate(&header, Fate::InDoubt);
             return false;
         }
-        let has_room = !self.is_full(cx)
-            && (support == Support::IncludesHonest
-                || self.take_on_trust(cx, header.proposer, root, weight(cx, header.commitment)));
+        // Liars may have half of the ledger, so that it still takes what honest peers list.
+        let has_room = match support {
+            Support::IncludesHonest => !self.is_full(cx),
+            _ => {
+                self.ledger.claim_count() < claim_room(cx) / 2
+                    && self.take_on_trust(cx, header.proposer, root, weight(cx, header.commitment))
+            }
+        };
         self.candidates.set_fate(&header, if has_room { Fate::Settled } else { Fate::NoRoom });
-        if has_room {
-            let claim = Claim::Copied { header, left_ms: left.as_millis() as u64 };
+        let is_in_turn = has_slot != Some(false)
+            && epoch.is_some_and(|epoch| epoch.may_propose(header.slot, &header.proposer));
+        let is_ordinary =
+            is_in_turn && !is_expired && !is_early && objection != Some(Dropped::OversizedHeader);
+        if has_room && is_accepted && is_ordinary {
+            self.accept(cx, header);
+        } else if has_room {
+            let claim = Claim::Copied { header, left_ms: left.as_millis() as u64, is_accepted };
             self.ledger.claim(cx.now, header.commitment, claim);
             self.review(cx, root);
         }
         has_room
+    }
+
+    /// Accepts the header of a copy that has rested on too few peers' word, if there is one.
+    pub(super) fn accept_copy(&mut self, cx: &mut Cx, &header: &Header) {
+        let (block, key) = (header.id(), ClaimKey::Copied(header.slot, header.proposer));
+        let entry = self.ledger.get(block.root).filter(|entry| entry.accepted(block).is_none());
+        if let Some(lease) = entry.and_then(|entry| entry.lease(key)) {
+            let left_ms = lease.term(cx.now).left_ms;
+            let claim = Claim::Copied { header, left_ms, is_accepted: true };
+            self.ledger.claim(cx.now, header.commitment, claim);
+            self.review(cx, block.root);
+        }
+    }
+
+    /// Judges the disk's copies whose headers are not accepted. Format 4 has no others, and has them for any slot.
+    pub(super) fn judge_copies(&mut self, cx: &mut Cx) {
+        let (calendar, reached) = (cx.members.calendar(), self.expiry.reached.max(cx.frontier()));
+        let first_far = calendar.after(reached, MAX_LEAD_RETENTIONS * calendar.retained());
+        let claims = self.ledger.entries().flat_map(|entry| entry.claims());
+        let doubted = claims.filter(|it| it.header().is_none()).filter_map(Claim::signed);
+        for header in Vec::from_iter(doubted.copied()) {
+            if header.slot >= first_far {
+                let key = ClaimKey::Copied(header.slot, header.proposer);
+                self.ledger.distrust_slot(header.commitment.root(), key);
+            } else if header.slot <= *cx.members.live_slots().end()
+                && cx.members.is_proposer(header.slot, &header.proposer)
+            {
+                self.accept_copy(cx, &header);
+            }
+        }
     }
 
     fn support(&self, cx: &Cx, candidate: &Candidate) -> Support {
@@ -142,7 +206,11 @@ impl Keeper {
             return Support::TooLittle;
         }
         if cx.is_follower() {
-            return Support::Likely;
+            // At the start, a liar may only have linked first.
+            let are_all = candidate.listers.len() as usize == cx.config.upstreams.len()
+                || (!self.may_lack_blocks()
+                    && cx.live_peers().all(|it| candidate.listers.contains(it.0)));
+            return if are_all { Support::ReliedOn } else { Support::Likely };
         }
         let quorum = cx.quorum;
         let epochs =
@@ -150,9 +218,14 @@ impl Keeper {
         let includes_honest = |me: Option<PeerId>| {
             epochs().any(|epoch| Weight::of(epoch, candidate.listers().chain(me)).includes_honest())
         };
+        let of_others = quorum.weight(&candidate.listers).without(quorum.epoch(), cx.members.me());
+        let by_count =
+            Weight::by_count(candidate.listers().count(), cx.members.count_others(quorum.epoch()));
         if includes_honest(None) || quorum.is_sample_carried(|it| candidate.listers.contains(it.0))
         {
             Support::IncludesHonest
+        } else if of_others.is_supermajority() && by_count.is_supermajority() {
+            Support::ReliedOn
         } else if includes_honest(cx.members.me()) {
             Support::Likely
         } else {

@@ -10,7 +10,7 @@ use swell_types::{
 };
 
 use super::Keeper;
-use crate::ledger::{Entry, Lease};
+use crate::ledger::{Blocks, Entry, Lease};
 use crate::view::View;
 
 /// What the ledger knows of one root.
@@ -131,8 +131,8 @@ impl Keeper {
         if !entry.is_owed(now, &self.ledger.retention) {
             return Some(nothing);
         } else if members.follows_clock()
-            && !self.expiry.has_leapt
             && entry.latest().all(is_expired)
+            && !self.ledger.retention.has_leapt(now, members.slot_duration())
         {
             // The clock may have been wrong since the start, which only a block of this process rules out.
             let is_new = entry.saves() > 0;
@@ -161,7 +161,9 @@ impl Keeper {
         most: usize,
         members: &Membership,
     ) -> Vec<(Option<Header>, BlockStatus)> {
-        let first = if root.is_some() { 0 } else { members.oldest_slot() };
+        let first_owed = self.ledger.list(Blocks::Served).items(0).next().map(|it| it.slot);
+        let first = self.ledger.retention.oldest().min(first_owed.unwrap_or(Slot::MAX));
+        let first = if root.is_some() { 0 } else { first };
         let mut slots = slot.map_or(first..Slot::MAX, |slot| slot..slot.saturating_add(1));
         if let Some(root) = root {
             let own = self.ledger.get(root).map_or(0..0, Entry::slots);
@@ -175,6 +177,10 @@ impl Keeper {
             match lease.claim {
                 _ if self.ledger.is_hidden(entry) => None,
                 Claim::Published { header } => Some((Some(header), row(entry, Some(header)))),
+                Claim::Copied { header, .. } if lease.header(members).is_some() => {
+                    let key = ClaimKey::Published(header.slot, header.proposer);
+                    entry.lease(key).is_none().then(|| (Some(header), row(entry, Some(header))))
+                }
                 _ => (slot.is_none() && is_first()).then(|| (None, row(entry, None))),
             }
         });

@@ -270,6 +270,8 @@ impl Keeper {
                 let (block, receipt) = synced.receipt(cx, slot);
                 cx.report(Event::Custody { block, has_header: true, receipt: Box::new(receipt) });
             }
+        }
+        for synced in published.iter().chain(others.iter().filter(|it| it.lease.is_inherited())) {
             if let Some(receipt) = synced.whole_receipt(cx) {
                 cx.command(Command::Receipt(Box::new(receipt)));
             }
@@ -295,11 +297,15 @@ impl Keeper {
     pub(super) fn on_receipt_wanted(&mut self, cx: &mut Cx, block: BlockId, is_overdue: bool) {
         let may_confirm = self.may_confirm(cx);
         let Some(entry) = self.ledger.get_mut(block.root).filter(|_| may_confirm) else { return };
+        // Of a block that it has missed, a node has only its lane. Nothing else would bring the rest.
+        let is_past = block.slot < self.repairing.first_attended_slot
+            && cx
+                .members
+                .epoch_of(block.slot)
+                .is_some_and(|it| it.find(&cx.members.key()).is_some());
         if entry.is_block_among(entry.held()) {
             self.after_look(cx, AfterLook::Receipt(block));
-        } else if is_overdue
-            && entry.lease(ClaimKey::Published(block.slot, block.proposer)).is_some()
-        {
+        } else if (is_overdue || is_past) && entry.accepted(block).is_some() {
             entry.is_verdict_due = entry.is_valid != Some(false);
             self.review(cx, block.root);
         }
@@ -325,7 +331,7 @@ impl Keeper {
                 _ if !self.may_confirm(cx) => {}
                 AfterLook::Receipt(block) => {
                     let Some(entry) = self.ledger.get(block.root) else { continue };
-                    let synced = entry.synced(ClaimKey::Published(block.slot, block.proposer));
+                    let synced = entry.accepted(block).and_then(|key| entry.synced(key));
                     if let Some(receipt) = synced.and_then(|synced| synced.whole_receipt(cx)) {
                         cx.command(Command::Receipt(Box::new(receipt)));
                     }

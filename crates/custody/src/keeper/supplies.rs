@@ -345,8 +345,8 @@ impl Keeper {
         let is_covered = own_slots.map(end).max() >= Some(end(term.slot));
         let oldest = cx.members.calendar().oldest_for_clients(cx.frontier());
         let is_expired = end(term.slot) < oldest;
-        let is_over =
-            is_expired && (term.left_ms == 0 || self.ledger.tombstones.get(root).is_some());
+        let is_over = is_expired
+            && (term.left_ms == 0 || self.ledger.tombstones.covers(root, end(term.slot)));
         if is_covered || is_over || !pins::is_own(cx.config, record) {
             return;
         }

@@ -41,6 +41,8 @@ pub struct Lease {
     pub owed_until: Time,
     /// The end of the running time for which the claim is really kept.
     pub kept_until: Time,
+    /// True if the claim's slot is a lie, so that only its running time keeps it.
+    pub(super) is_far: bool,
     /// When the ledger next looks at the claim, once its slot has expired.
     pub(super) due_at: Option<Time>,
 }
@@ -60,6 +62,7 @@ impl Lease {
             since: now,
             owed_until: now + owed.saturating_sub(age),
             kept_until: now + retention.kept().saturating_sub(age),
+            is_far: false,
             due_at: None,
         }
     }
@@ -74,7 +77,12 @@ impl Lease {
 
     /// The slot to name for the claim that the disk has. One that has none yet will get `known` or a later one.
     pub fn listed_slot(&self, known: Slot) -> Option<Slot> {
-        Some(self.saved_slot()?.or(self.claim.slot()).unwrap_or(self.floor.max(known)))
+        Some(
+            self.saved_slot()
+                .filter(|_| !self.is_far)?
+                .or(self.claim.slot())
+                .unwrap_or(self.floor.max(known)),
+        )
     }
 
     /// The slot of the claim that the disk has, if it has one.
@@ -91,13 +99,22 @@ impl Lease {
         matches!(self.claim, Claim::Copied { .. } | Claim::Adopted { .. })
     }
 
+    /// The claim's header, if it is to be given and listed: its signer has its slot, or it has been accepted and
+    /// its slot is not known to be another's. A restart forgets named proposers, and a missed round has none.
+    pub fn header(&self, members: &Membership) -> Option<&Header> {
+        let (header, is_accepted) = (self.claim.signed()?, self.claim.header().is_some());
+        let counts = (is_accepted || header.slot <= *members.live_slots().end())
+            && members.has_slot(header.slot, &header.proposer).unwrap_or(is_accepted);
+        counts.then_some(header)
+    }
+
     /// What is left of the promise.
     pub fn term(&self, now: Time) -> Term {
         Term { slot: self.claim.slot(), left_ms: (self.owed_until - now).as_millis() as u64 }
     }
 
     pub fn is_owed(&self, now: Time, retention: &Retention) -> bool {
-        retention.is_owed(now, self.term(now).slot, self.owed_until)
+        !self.is_far && retention.is_owed(now, self.term(now).slot, self.owed_until)
     }
 }
 
@@ -228,6 +245,10 @@ impl Entry {
         self.leases.get(&key).map(|lease| &**lease)
     }
 
+    pub fn claims(&self) -> impl Iterator<Item = &Claim> {
+        self.leases.values().map(|lease| &lease.claim)
+    }
+
     /// The claims that have this block's header.
     pub fn leases_of(&self, block: BlockId) -> impl Iterator<Item = &Lease> {
         let BlockId { slot, proposer, .. } = block;
@@ -245,6 +266,11 @@ impl Entry {
         (!self.held.is_empty()).then_some(Synced { entry: self, lease })
     }
 
+    /// The claim under which this block's header has been accepted.
+    pub fn accepted(&self, block: BlockId) -> Option<ClaimKey> {
+        self.leases_of(block).find(|it| it.claim.header().is_some()).map(|it| it.claim.key())
+    }
+
     fn of_kind(&self, kind: fn(Slot, PublicKey) -> ClaimKey) -> impl Iterator<Item = &Lease> {
         let keys = kind(0, PublicKey([0; 32]))..=kind(Slot::MAX, PublicKey([u8::MAX; 32]));
         self.leases.range(keys).rev().take(LATEST_HEADERS).map(|(_, lease)| &**lease)
@@ -258,16 +284,9 @@ impl Entry {
             .chain(single.into_iter().filter_map(|key| self.lease(key)))
     }
 
-    /// The latest header whose signer has its slot. A restart forgets named proposers, so an accepted
-    /// header counts until its slot is known to be another's.
+    /// The latest header that [counts](Lease::header).
     pub fn header(&self, members: &Membership) -> Option<Header> {
-        let counts = |lease: &Lease, header: &Header| {
-            members
-                .has_slot(header.slot, &header.proposer)
-                .unwrap_or(lease.claim.header().is_some())
-        };
-        let headers =
-            self.latest().filter_map(|it| it.claim.signed().filter(|header| counts(it, header)));
+        let headers = self.latest().filter_map(|lease| lease.header(members));
         headers.max_by_key(|header| header.slot).copied()
     }
 
@@ -278,7 +297,8 @@ impl Entry {
     }
 
     pub fn latest_slot(&self) -> Option<Slot> {
-        self.latest().filter_map(|lease| Some(lease.claim.signed()?.slot)).max()
+        let leases = self.latest().filter(|lease| !lease.is_far);
+        leases.filter_map(|lease| Some(lease.claim.signed()?.slot)).max()
     }
 
     pub fn is_owed(&self, now: Time, retention: &Retention) -> bool {

@@ -7,9 +7,9 @@ use super::{Digests, Ledger};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Blocks {
-    /// The blocks that are owed under a header, and of which this node has chunks.
+    /// The blocks that are owed under an accepted header, and of which this node has chunks.
     Served,
-    /// The blocks that are owed under a header, but for those whose holders this node wants to hear of again.
+    /// The blocks that are owed under an accepted header, but for those whose holders this node wants to hear of again.
     Known,
 }
 
@@ -44,7 +44,10 @@ impl Ledger {
         let Some(entry) = self.entries.get_mut(&root) else { return };
         let (now, retention) = (self.swept_at, &self.retention);
         if let Some(block) = claim.signed().map(Header::id) {
-            let is_owed = entry.leases_of(block).any(|lease| lease.is_owed(now, retention));
+            // Listing a header on a liar's word would add honest stake to that word.
+            let is_owed = entry
+                .leases_of(block)
+                .any(|it| it.claim.header().is_some() && it.is_owed(now, retention));
             for (list, is_listed) in self.lists.blocks.iter_mut().zip(entry.is_listed) {
                 list.set(block, is_owed && is_listed);
             }
@@ -64,7 +67,7 @@ impl Ledger {
             let listed = self.entries().filter(|entry| entry.is_listed[number]);
             let owed =
                 listed.flat_map(|it| it.leases.values()).filter(|it| it.is_owed(now, retention));
-            let blocks = owed.filter_map(|lease| lease.claim.signed()).map(Header::id);
+            let blocks = owed.filter_map(|lease| lease.claim.header()).map(Header::id);
             assert!(list.items(0).eq(Digests::new(blocks.collect()).items(0)));
         }
         let pins = self.entries.iter().filter_map(|(&root, entry)| {

@@ -155,7 +155,7 @@ impl Ledger {
                     saved.or(replaced.saved_slot()).map_or(OnDisk::Absent, OnDisk::Stale);
             }
         }
-        let claim = lease.claim.clone();
+        let (claim, is_far) = (lease.claim.clone(), lease.is_far);
         let entry = self.entries.entry(root).or_insert_with(|| {
             Entry::new(commitment, self.tombstones.get(root).and_then(|it| it.is_valid))
         });
@@ -163,7 +163,7 @@ impl Ledger {
         entry.leases.insert(key, Box::new(lease));
         self.by_slot.insert((claim.slot(), key, root));
         let edge = self.retention.oldest().max(self.retention.oldest_owed());
-        let has_expired = claim.slot().is_some_and(|slot| slot < edge);
+        let has_expired = is_far || claim.slot().is_some_and(|slot| slot < edge);
         self.look_at(root, key, has_expired.then_some(Time::ZERO));
         self.relist(root, &claim);
     }
@@ -202,10 +202,10 @@ impl Ledger {
     }
 
     /// Moves to a slot that is not a guess. [`delete_ended`](Self::delete_ended) must follow.
-    pub fn on_slot(&mut self, now: Time, slot: Slot) {
+    pub fn on_slot(&mut self, now: Time, slot: Slot, supported: Slot) {
         let edges = |retention: &Retention| [retention.oldest(), retention.oldest_owed()];
         let before = edges(&self.retention);
-        self.retention.on_slot(now, slot);
+        self.retention.on_slot(now, slot, supported);
         for (old, new) in before.into_iter().zip(edges(&self.retention)) {
             self.look_at_slots(old.min(new)..old.max(new));
         }
@@ -234,6 +234,14 @@ impl Ledger {
             if let Claim::Pinned { floor, .. } = &mut lease.claim {
                 *floor = 0;
             }
+        }
+    }
+
+    /// Has a claim end with its running time, since the chain is nowhere near its slot.
+    pub fn distrust_slot(&mut self, root: Root, key: ClaimKey) {
+        let Some(entry) = self.entries.get(&root) else { return };
+        if let Some(lease) = entry.lease(key).filter(|lease| !lease.is_far).cloned() {
+            self.insert(entry.commitment, Lease { is_far: true, ..lease });
         }
     }
 
@@ -322,10 +330,10 @@ impl Ledger {
         }
     }
 
-    /// Finds the jumps from slot `from`, or from the first claim, to the current slot. A slot that has a
+    /// Finds the jumps from slot `from`, or from the first claim, to slot `to`. A slot that has a
     /// claim was once current, so the jumps are the long gaps between claims, and are as old as those claims.
-    pub fn find_jumps(&mut self, now: Time, from: Option<Slot>) {
-        let (to, fresh) = (self.retention.slot(), now + self.retention.kept());
+    pub fn find_jumps(&mut self, now: Time, from: Option<Slot>, to: Slot) {
+        let fresh = now + self.retention.kept();
         let claims = self.in_slots(from.unwrap_or(0)..to.saturating_add(1));
         let stored = claims.filter(|(_, lease)| lease.on_disk != OnDisk::Absent);
         let points = stored.filter_map(|(_, it)| Some((it.claim.slot()?, it.kept_until)));
@@ -352,7 +360,7 @@ impl Ledger {
             return Some(until.max(self.retention.stands_at(slot)));
         }
         // A pin that took its slot from a clock that was ahead does not wait for that slot.
-        (!is_signed && slot >= first_false?).then_some(until)
+        (lease.is_far || (!is_signed && slot >= first_false?)).then_some(until)
     }
 
     /// Looks at the claims that are due. It deletes those that have ended, and each entry that has no claim left.
@@ -390,8 +398,7 @@ impl Ledger {
                 let last = on_disk.pop();
                 keys.retain(|&key| Some(key) != last);
             }
-            let tombstone =
-                Tombstone { is_valid: entry.is_valid, latest_slot: entry.latest_slot() };
+            let tombstone = Tombstone::of(entry);
             for key in keys {
                 let lease = self.remove(root, key).expect("it has just been listed");
                 self.relist(root, &lease.claim);

@@ -3,6 +3,8 @@
 //! Both need the claim's slot to have expired and its running time to have passed, because either
 //! measure can be wrong: a clock can leap, and a chain can outrun its slot duration.
 //!
+//! Slots expire by the *confirmed* slot: the node's own, as far as that is no jump from the one that peers support.
+//!
 //! A *jump* is a step of a told slot by over a quarter of the retention. It may be a mistake, so the
 //! claims that it has passed stay on disk for one more retention.
 
@@ -33,6 +35,7 @@ pub struct Retention {
     kept: Duration,
     /// The current slot, or the earliest possible one while that is a guess. It stops at the end of the last set.
     slot: Slot,
+    confirmed: Slot,
     jumps: Vec<Jump>,
     /// Samples of the slot over the last retention, oldest first.
     history: VecDeque<(Time, Slot)>,
@@ -44,13 +47,15 @@ impl Retention {
         let slots_time = config.slot_duration.saturating_mul(calendar.retained() as u32);
         let time = slots_time.max(config.retained_for().unwrap_or_default());
         let counts_time = config.slots_follow_clock || config.retained_for().is_some();
+        let slot =
+            members.expiry_slot(config.earliest_slot.unwrap_or(Slot::MAX).min(members.slot()));
         Self {
             calendar,
             follows_clock: config.slots_follow_clock,
             promised: if counts_time { time } else { Duration::ZERO },
             kept: time + config.slot_duration * calendar.leeway as u32,
-            slot: members
-                .expiry_slot(config.earliest_slot.unwrap_or(Slot::MAX).min(members.slot())),
+            slot,
+            confirmed: if config.slots_follow_clock { slot } else { 0 },
             jumps: Vec::new(),
             history: VecDeque::new(),
         }
@@ -64,6 +69,11 @@ impl Retention {
         self.slot
     }
 
+    /// The slot by which others expire.
+    pub fn confirmed(&self) -> Slot {
+        self.confirmed
+    }
+
     pub fn promised(&self) -> Duration {
         self.promised
     }
@@ -74,12 +84,12 @@ impl Retention {
 
     /// The first slot that has not expired.
     pub fn oldest(&self) -> Slot {
-        self.calendar.oldest(self.slot)
+        self.calendar.oldest(self.confirmed)
     }
 
     /// The first slot that is owed whatever the time.
     pub fn oldest_owed(&self) -> Slot {
-        self.calendar.oldest_listed(self.slot)
+        self.calendar.oldest_listed(self.confirmed)
     }
 
     /// The first slot that a wall clock has not reached. Told slots have none, since a chain may replay.
@@ -87,8 +97,12 @@ impl Retention {
         self.follows_clock.then(|| self.calendar.live(self.slot).end().saturating_add(1))
     }
 
-    /// Moves to a slot that is not a guess.
-    pub(super) fn on_slot(&mut self, now: Time, slot: Slot) {
+    /// Moves to a slot that is not a guess. Peers are in the `supported` one.
+    pub(super) fn on_slot(&mut self, now: Time, slot: Slot, supported: Slot) {
+        // Peers that replay their chain take nothing back. A clock that was wrong at the start was never confirmed.
+        let earlier = if self.follows_clock { 0 } else { self.confirmed };
+        let last = *self.calendar.until(supported, self.longest_step()).end();
+        self.confirmed = slot.min(last.max(earlier));
         if slot < self.slot {
             self.jumps.retain(|jump| jump.passed.start < self.calendar.oldest(slot));
             self.history.iter_mut().for_each(|sample| sample.1 = sample.1.min(slot));
@@ -108,8 +122,21 @@ impl Retention {
         Some(self.history[old.checked_sub(1)?].1)
     }
 
+    /// True if, within the last retention, more slots have begun than the running time explains.
+    pub fn has_leapt(&self, now: Time, slot_duration: Duration) -> bool {
+        self.history.iter().any(|&(at, slot)| {
+            let slots = (now - at).div_duration_f64(slot_duration) as u64;
+            self.slot > self.calendar.after(slot, slots + self.calendar.leeway)
+        })
+    }
+
+    /// The heights in the longest step that is no jump.
+    fn longest_step(&self) -> u64 {
+        self.calendar.retained() / 4
+    }
+
     pub fn is_jump(&self, from: Slot, to: Slot) -> bool {
-        let is_far = self.calendar.distance(from, to) > self.calendar.retained() / 4;
+        let is_far = self.calendar.distance(from, to) > self.longest_step();
         !self.follows_clock && from < to && is_far
     }
 

@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use swell_codec::Root;
 use swell_types::Slot;
 
+use super::Entry;
+
 /// The store keeps as many.
 const MAX_TOMBSTONES: usize = 32_768;
 
@@ -12,7 +14,16 @@ const MAX_TOMBSTONES: usize = 32_768;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Tombstone {
     pub is_valid: Option<bool>,
+    /// The latest slot of its headers, and that of all its claims.
     pub latest_slot: Option<Slot>,
+    claimed_slot: Option<Slot>,
+}
+
+impl Tombstone {
+    pub(super) fn of(entry: &Entry) -> Self {
+        let claimed_slot = entry.latest().filter_map(|lease| lease.claim.slot()).max();
+        Self { is_valid: entry.is_valid, latest_slot: entry.latest_slot(), claimed_slot }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -24,6 +35,12 @@ pub struct Tombstones {
 impl Tombstones {
     pub fn get(&self, root: Root) -> Option<Tombstone> {
         self.by_root.get(&root).map(|&(_, tombstone)| tombstone)
+    }
+
+    /// True if this process has seen a root's term for this slot end. The same bytes may have a later one, and a
+    /// tombstone from the disk does not say which has ended.
+    pub fn covers(&self, root: Root, slot: Slot) -> bool {
+        self.get(root).is_some_and(|tombstone| tombstone.claimed_slot >= Some(slot))
     }
 
     pub fn insert(&mut self, root: Root, tombstone: Tombstone) {

@@ -4,6 +4,7 @@
 //! A follower polls its [`upstreams`], which pass on a validator's view. Both produce the same
 //! [`View`], so no other module knows the difference.
 
+mod pace;
 mod past_sets;
 mod peers;
 mod relay;
@@ -60,6 +61,9 @@ pub struct Local {
     pub reached: Slot,
     /// Slots before this one have had the promised time, by this node's own running time.
     pub aged: Slot,
+    /// A slot that this node reached a retention ago. With a wall clock it has no limit, since no term is
+    /// then shorter than its time.
+    pub lasting: Slot,
     /// True if repair has compared this node's headers with its peers'.
     pub knows_headers: bool,
     /// The ledger waits for a poll that is asked at this time or later.
@@ -80,6 +84,8 @@ pub struct View {
     latest: Slot,
     /// A slot that over a third of the stake is in, or has passed. Blocks may expire by it.
     pub proven: Slot,
+    /// This node's own slot expires blocks only up to about this one.
+    pub supported: Slot,
     /// The earliest slot that any peer may be in by now.
     pub least: Option<Slot>,
     /// Slots before this one have had the promised time. A young process learns that from its peers.
@@ -96,7 +102,7 @@ pub struct View {
 }
 
 impl View {
-    /// True if enough peers have answered since the start, and this node is neither behind nor outvoted.
+    /// True if enough peers have answered since the start, and this node is not behind, outvoted, or ahead by its clock.
     pub fn is_caught_up(&self, members: &Membership) -> bool {
         self.is_supported
             && !self.is_outvoted()
@@ -118,6 +124,11 @@ impl View {
     fn is_outvoted(&self) -> bool {
         self.rosters.outvoted || self.rosters.outvoted_on_settings
     }
+}
+
+/// True if a peer that is likely to be in `slot` has yet to reach this node's live slots. The guess may be one too low.
+fn is_before_live(members: &Membership, slot: Slot) -> bool {
+    slot.saturating_add(1) < *members.live_slots().start()
 }
 
 #[derive(Clone, Debug)]

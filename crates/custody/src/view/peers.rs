@@ -249,9 +249,15 @@ impl Peers {
 
         let is_behind = cx.view.is_behind(members);
         let needs_proof = seems_behind && !is_behind;
+        // Expiry waits for the answers once a fast chain is twice as far beyond the last ones.
+        let near = members.calendar().span(members.calendar().retained() / 8);
         if needs_proof {
             self.poll_soon(MAX_POLLS / 4);
-        } else if is_behind || !cx.view.is_supported || local.awaits_poll.is_some() {
+        } else if is_behind
+            || members.slot() > cx.view.supported.saturating_add(near)
+            || !cx.view.is_supported
+            || local.awaits_poll.is_some()
+        {
             self.poll_soon(HURRIED_POLLS);
         } else if now >= self.idle_poll_at {
             self.idle_poll_at = now + POLL_GAP;

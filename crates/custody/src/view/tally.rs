@@ -48,7 +48,7 @@ impl Answer {
     }
 
     /// The slot that the peer is in by now, if its slots have their usual length.
-    fn likely_slot_now(&self, now: Time, members: &Membership) -> Slot {
+    pub fn likely_slot_now(&self, now: Time, members: &Membership) -> Slot {
         let passed = (now - self.asked_at).div_duration_f64(members.slot_duration()) as u64;
         self.state.slot.saturating_add(passed)
     }
@@ -94,11 +94,12 @@ impl Tally<'_> {
         let (now, members) = (self.now, self.members);
         let rosters = self.rosters();
         View {
-            is_supported: self.has_started && self.is_supported(),
+            is_supported: self.has_started && self.is_supported() && !self.is_clock_ahead(),
             is_partitioned: self.is_partitioned(),
             has_left: self.has_left(),
             latest: self.honest_slot(|answer| answer.least_slot_now(now, members)),
             proven: self.proven_slot(),
+            supported: self.supported_slot(local),
             least: self.answers().map(|(_, it)| it.likely_slot_now(now, members)).min(),
             aged: self.aged_slot(local),
             rosters,

@@ -20,6 +20,7 @@ struct Upstream {
     /// These two end with the link.
     setup: Option<Setup>,
     summary: Option<Summary>,
+    heard_at: Time,
     /// True if its last summary came through this node, so that it has nothing of its own to say.
     is_loop: bool,
     proven: Slot,
@@ -66,7 +67,7 @@ impl Upstreams {
             }
             Report::Message(peer, ref message) => {
                 if let Control::Lookup { message } = &**message {
-                    self.on_message(cx.members.calendar(), peer, message);
+                    self.on_message(cx.now, cx.members.calendar(), peer, message);
                 }
             }
             _ => {}
@@ -84,7 +85,7 @@ impl Upstreams {
         }
     }
 
-    fn on_message(&mut self, calendar: Calendar, peer: PeerId, message: &Lookup) {
+    fn on_message(&mut self, now: Time, calendar: Calendar, peer: PeerId, message: &Lookup) {
         let Some(upstream) = self.upstreams.get_mut(peer.index()) else { return };
         match message {
             Lookup::Setup { setup } => upstream.setup = Some(setup.clone()),
@@ -110,7 +111,7 @@ impl Upstreams {
                     let silence = Time::ZERO..Time::NEVER;
                     self.testimony = Some(Testimony { silence, reached: summary.lead });
                 }
-                upstream.poll = poll.or(upstream.poll);
+                (upstream.poll, upstream.heard_at) = (poll.or(upstream.poll), now);
                 (upstream.summary, upstream.proven) = (Some(summary.clone()), summary.proven);
             }
             _ => {}
@@ -127,7 +128,15 @@ impl Upstreams {
             Some((at, summary, is_compatible && summary.is_caught_up))
         });
         let heard = Vec::from_iter(heard);
-        let supports = |&(_, it, is_sound): &(_, &Summary, bool)| is_sound && it.slot <= last_live;
+        let slot_now = |at: usize, summary: &Summary| {
+            let passed = cx.now - self.upstreams[at].heard_at;
+            summary.slot.saturating_add(passed.div_duration_f64(cx.config.slot_duration) as u64)
+        };
+        let supports = |&(at, it, is_sound): &(_, &Summary, bool)| {
+            let is_clock_ahead =
+                cx.members.follows_clock() && super::is_before_live(cx.members, slot_now(at, it));
+            is_sound && it.slot <= last_live && !is_clock_ahead
+        };
         let best =
             heard.iter().min_by_key(|it| (!supports(it), it.1.lacks_headers, it.1.path.0.len()));
         self.best = best.map(|it| it.0);
@@ -144,6 +153,7 @@ impl Upstreams {
         if heard.is_empty() || !cx.members.follows_clock() {
             new.aged = new.aged.max(cx.config.retained_for().map_or(Slot::MAX, |_| local.aged));
         }
+        new.supported = heard.iter().map(|it| slot_now(it.0, it.1)).max().unwrap_or(local.lasting);
         new.proven =
             self.upstreams.iter().filter(|it| !it.is_loop).map(|it| it.proven).min().unwrap_or(0);
         let polls = heard.iter().filter_map(|it| self.upstreams[it.0].poll).chain(new.poll);

@@ -314,7 +314,7 @@ impl Dispersal {
     /// Asks for receipts that are overdue, and passes on those that were collected.
     pub fn tend(&mut self, cx: &mut Cx, overlays: &Overlays, peers: &Peers) {
         let now = cx.now;
-        let oldest = peers.members.oldest_slot();
+        let oldest = peers.members.oldest_with_epoch();
         self.own.retain(|id, it| now - it.wanted_at < LIFETIME && id.slot >= oldest);
         self.requests.retain(|_, requests| now - requests.since < LIFETIME);
         // Each costs a link two messages. One link that is slow to take them must not hold up all.

@@ -116,11 +116,10 @@ impl Live {
         let has_slot = members.has_slot(block.slot, &block.proposer);
         let record = self.catalog.get(block).filter(|record| record.is_scheduled);
         let header = record.and_then(|record| record.label.header().copied()).or_else(|| {
-            // A restarted node may not have been told the slot's proposer again. Custody judges the header.
-            let is_asker = members.key_of(peer) == Some(block.proposer);
-            let slots = members.oldest_slot()..=*members.live_slots().end();
-            let has_room = slots.contains(&block.slot)
-                && has_slot.unwrap_or(is_asker)
+            // A restarted node may not have been told the slot's proposer again, and a fast chain's block is
+            // owed beyond its slots. Custody judges the header.
+            let has_room = block.slot <= *members.live_slots().end()
+                && has_slot != Some(false)
                 && (!is_new || self.dispersal.has_room(block));
             let header = self.catalog.sighting(block).filter(|_| has_room)?;
             if is_new {
@@ -129,7 +128,9 @@ impl Live {
             Some(*header)
         });
         if let Some(header) = header {
-            let is_for_lane = is_for_lane && (record.is_some() || has_slot.is_some());
+            let is_for_lane = is_for_lane
+                && (record.is_some()
+                    || (has_slot.is_some() && block.slot >= members.oldest_with_epoch()));
             self.dispersal.on_want(cx, peer, (&header, is_for_lane), &self.config, &self.peers);
         }
     }

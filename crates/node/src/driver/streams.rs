@@ -78,7 +78,7 @@ impl Driver {
         let (calendar, current) = (swarm.calendar(), swarm.slot());
         let age = if slot >= *calendar.live(current).start() || !self.knows_headers() {
             Age::Open
-        } else if slot < calendar.oldest_for_clients(current) {
+        } else if self.swarm().is_slot_expired(slot, true) {
             Age::Expired
         } else {
             Age::Over

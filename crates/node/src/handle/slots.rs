@@ -66,8 +66,9 @@ fn list(driver: &mut Driver, slot: Slot) -> Result<Option<SlotBlocks>, Error> {
         own.iter_mut().for_each(|block| block.equivocated = true);
     }
     let has_block = |key: &PublicKey| blocks.binary_search_by_key(key, |it| it.proposer).is_ok();
+    let is_expired = swarm.is_slot_expired(slot, is_current.is_ok());
     if proposers.is_empty() || members.is_untold(slot) || !proposers.iter().all(has_block) {
         is_current?;
     }
-    Ok((slot >= members.oldest_slot()).then_some(SlotBlocks { slot, proposers, blocks }))
+    Ok((!is_expired).then_some(SlotBlocks { slot, proposers, blocks }))
 }

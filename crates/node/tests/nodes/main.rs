@@ -24,4 +24,5 @@ mod signing;
 #[cfg(feature = "http")]
 mod slow_transfers;
 mod streams;
+mod terms;
 mod unread;

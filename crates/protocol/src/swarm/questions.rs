@@ -155,6 +155,11 @@ impl Swarm {
         self.signer.signed(slot)
     }
 
+    /// True if the term of every block of a slot is over. `knows_headers` says that this node lacks no header that peers owe.
+    pub fn is_slot_expired(&self, slot: Slot, knows_headers: bool) -> bool {
+        self.custody.is_slot_expired(self.now, self.members(), slot, knows_headers)
+    }
+
     /// The accepted headers of a retained slot.
     pub fn headers_of(&self, slot: Slot) -> impl Iterator<Item = Header> + use<> {
         let blocks = self.keeper().blocks(None, Some(slot), usize::MAX, self.members());

@@ -265,7 +265,8 @@ impl Epoch {
         self.schedule.is_told()
     }
 
-    pub(crate) fn answers_any_slot(&self) -> bool {
+    /// False if the schedule is the chain's own code, which may decide a slot late.
+    pub fn answers_any_slot(&self) -> bool {
         self.schedule.answers_any_slot()
     }
 

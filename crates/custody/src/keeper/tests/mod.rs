@@ -2,6 +2,7 @@
 
 mod drains;
 mod events;
+mod expiry;
 mod faults;
 mod model;
 mod pins;
@@ -326,11 +327,13 @@ fn a_get_does_not_renew_a_block_that_has_expired_during_its_save() {
 fn a_get_just_after_another_does_not_inherit_its_progress() {
     let mut net = Net::new(4, 0, only_slots_count);
     let root = published(&mut net, 0..4);
+    net.advance(99);
+    net.run(5);
     net.input(1, crate::Input::Fetch(root, net.now));
     let progress = swell_types::seam::Progress { checked: 0, offered: 99, is_queued: true };
     net.report(1, Report::Progress(root, progress));
-    net.publish(root, [1]);
-    net.advance(120);
+    net.report(1, net.verdict(root));
+    net.advance(21);
     net.input(1, crate::Input::Fetch(root, net.now));
     net.input(1, crate::Input::Asked(root, Some(1)));
     let (custody, members) = net.nodes[1].process.as_ref().unwrap();

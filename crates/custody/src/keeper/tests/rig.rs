@@ -522,7 +522,7 @@ impl Net {
                     receipt.chunks.is_subset(chunks),
                     "a receipt for chunks that are not synced"
                 );
-                assert!(claims.contains_key(&Claim::Published { header }.key()));
+                assert!(claims.values().any(|(claim, _)| claim.header() == Some(&header)));
                 own.receipts.push(header.id());
             }
             _ => {}

@@ -1,0 +1,45 @@
+//! Says whether a term is over. Every answer and every drain asks here.
+//!
+//! A term ends when its time is over, and the chain has passed its slots. The node's own slot shows that only as far
+//! as [peers support it](crate::view::View::supported). Peers' slots show it even while the node's own stands still,
+//! but nothing is deleted by them alone.
+
+use swell_types::{Slot, Time};
+
+use crate::cx::Env;
+use crate::keeper::Keeper;
+
+/// A slot that over a third of the stake has reached, and by which blocks may expire.
+fn proven_slot(cx: &Env) -> Slot {
+    let is_set_known_to_peers = cx.view.unknown_set_from.is_some();
+    if is_set_known_to_peers { cx.view.proven } else { cx.members.expiry_slot(cx.view.proven) }
+}
+
+/// True if a promise with this slot and this end in running time has ended, whatever this node's own slot is.
+pub fn is_term_over(cx: &Env, slot: Slot, until: Time) -> bool {
+    cx.now >= until && slot < cx.members.calendar().oldest(proven_slot(cx))
+}
+
+impl Keeper {
+    /// The first slot that clients are not told is past the retention, whatever the time.
+    pub(crate) fn retained_from(&self, cx: &Env) -> Slot {
+        let is_caught_up = cx.view.is_caught_up(cx.members);
+        let own = if is_caught_up { self.ledger.retention.confirmed() } else { 0 };
+        cx.members.calendar().oldest_for_clients(own.max(proven_slot(cx)))
+    }
+
+    /// True if the term of every block of a slot is over. `knows_headers` says that the ledger lacks no header that peers owe.
+    pub(crate) fn is_slot_expired(&self, cx: &Env, slot: Slot, knows_headers: bool) -> bool {
+        let mut claims = self.ledger.in_slots(slot..slot.saturating_add(1)).map(|(_, it)| it);
+        if slot >= self.retained_from(cx) {
+            false
+        } else if claims
+            .any(|it| it.claim.signed().is_some() && it.is_owed(cx.now, &self.ledger.retention))
+        {
+            slot < cx.view.aged.min(self.aged_slot(cx.now))
+        } else {
+            // After all have restarted, nobody knows an earlier slot's age. It is over if nobody owes a block of it.
+            slot < cx.view.aged || (knows_headers && !self.has_seen_begin(slot))
+        }
+    }
+}

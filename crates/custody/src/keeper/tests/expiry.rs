@@ -1,0 +1,213 @@
+//! When a term is over, and which headers count.
+
+use std::time::Duration;
+
+use swell_types::wire::Control;
+use swell_types::wire::repair::{Items, Repair};
+use swell_types::{Absence, Checked, Slot, Told};
+
+use super::*;
+
+fn by_the_clock(config: &mut Config) {
+    (config.slots_follow_clock, config.earliest_slot) = (true, None);
+}
+
+fn tell_all(net: &mut Net, slot: Slot) {
+    net.slot = slot;
+    (0..net.nodes.len()).for_each(|node| net.tell(node, slot));
+}
+
+fn restart_in(net: &mut Net, set: Epoch) {
+    net.sets = vec![set.into()];
+    (0..net.nodes.len()).for_each(|node| net.restart(node));
+    net.run(5);
+}
+
+fn is_listed(net: &Net, node: usize, root: Root) -> bool {
+    net.listing(node, root).is_some_and(|listing| !listing.chunks.is_empty())
+}
+
+fn slot_of(net: &Net, node: usize, root: Root) -> Result<Option<Slot>, Absence> {
+    net.header(node, root).map(|header| header.map(|it| it.slot))
+}
+
+/// A network whose chain names the proposers.
+fn without_schedule(count: usize) -> Net {
+    let mut net = Net::new(count, 0, by_default);
+    let set = Epoch::first(0, net.epoch.roster().clone(), [1; 32], Arc::new(Told));
+    restart_in(&mut net, set);
+    net
+}
+
+/// Names node 0 for the current slot at these nodes, and has it publish to them.
+fn named_and_published(net: &mut Net, to: std::ops::Range<usize>) -> Root {
+    let (slot, key) = (net.slot, net.config(0).key.public());
+    for node in to.clone() {
+        net.call(node, |custody, now, members| {
+            members.name(slot, key);
+            custody.on_chain(now, members);
+        });
+    }
+    published(net, to)
+}
+
+/// Node 3 also lists the first block, under a header of its own for this slot.
+fn lists_for<const SLOT: Slot>(
+    net: &Net,
+    ends: (usize, usize),
+    it: &mut Control,
+) -> (usize, usize) {
+    if let (3, Control::Repair { message: Repair::Page { items, .. } }) = (ends.0, it)
+        && let Items::Blocks { headers, .. } = items
+    {
+        let block = net.blocks.values().next().unwrap().commitment();
+        headers.0.push((*Checked::sign(&net.config(3), SLOT, block), 600_000));
+    }
+    ends
+}
+
+#[test]
+fn a_restart_undoes_a_false_jump_beyond_the_last_slot_of_a_set() {
+    let mut net = Net::new(4, 0, only_slots_count);
+    let set = Epoch::first(0, net.epoch.roster().clone(), [1; 32], Arc::new(Listed(vec![0])));
+    restart_in(&mut net, set.ending_with(120));
+    let root = published(&mut net, 0..4);
+    for _ in 0..5 {
+        net.advance(20);
+        published(&mut net, 0..4);
+    }
+    tell_all(&mut net, 1_000_000);
+    net.run(5);
+    net.slot = 101;
+    (0..4).for_each(|node| net.restart(node));
+    net.run(5);
+    assert!((0..4).all(|node| is_listed(&net, node, root)));
+}
+
+#[test]
+fn one_nodes_false_slot_ends_no_term_and_its_peers_slots_do() {
+    for (count, hidden) in [(4, 0), (7, 5), (140, 0)] {
+        let (mut net, node) = (Net::new(count, hidden, only_slots_count), count - 1);
+        let root = published(&mut net, 0..count);
+        (1..20).for_each(|step| net.tell(node, 20 * step));
+        net.run(5);
+        net.pause(Duration::from_secs(if count == 4 { 0 } else { 60 }));
+        net.run(if count == 4 { 700 } else { 1 });
+        assert!(is_listed(&net, node, root), "{count}");
+        net.stop(1);
+        net.slot = 380;
+        (1..20).for_each(|step| (0..node).for_each(|other| net.tell(other, 20 * step)));
+        assert!(net.run_until(5, |net| !net.hold([node], root)), "{count}");
+    }
+}
+
+#[test]
+fn a_node_whose_clock_is_ahead_denies_no_header_until_it_is_put_right() {
+    for count in [2, 4, 140] {
+        let mut net = Net::new(count, 0, by_the_clock);
+        net.tell(1, 600);
+        net.run(10);
+        let unknown = net.block(100);
+        assert_eq!(slot_of(&net, 1, unknown), Err(Absence::CatchingUp), "{count}");
+        net.tell(1, 1);
+        assert!(net.run_until(30, |net| slot_of(net, 1, unknown) == Ok(None)), "{count}");
+    }
+}
+
+#[test]
+fn custody_is_listed_after_a_clock_has_gone_back_and_is_put_right() {
+    let mut net = Net::new(4, 0, by_the_clock);
+    net.slot = 1200;
+    (0..4).for_each(|node| net.restart(node));
+    tell_all(&mut net, 600);
+    net.run(5);
+    let root = published(&mut net, 0..4);
+    tell_all(&mut net, 1201);
+    net.run(12);
+    assert!((0..4).all(|node| is_listed(&net, node, root)));
+}
+
+#[test]
+fn a_restored_disk_takes_back_bytes_that_it_once_deleted() {
+    let mut net = Net::new(4, 0, by_default);
+    let (block, supply) = (published(&mut net, 0..4), supplied(&mut net, [0, 3]));
+    net.run(5);
+    net.advance(120);
+    assert!(net.run_until(700, |net| net.nodes[3].disk.roots.is_empty()));
+    net.run(5);
+    let backup = net.nodes[3].disk.clone();
+    net.publish(block, 0..4);
+    [0, 3].into_iter().for_each(|node| net.supply(node, supply).unwrap());
+    net.run(5);
+    net.advance(120);
+    net.restart_with(3, backup);
+    net.wait_until_ready(3);
+    assert_eq!([net.hold([3], block), net.hold([3], supply)], [true; 2]);
+}
+
+#[test]
+fn a_block_of_a_nodes_downtime_has_its_header_and_receipt_there() {
+    for (is_named, slots) in [(true, 10), (true, 120), (false, 120)] {
+        let mut net = if is_named { without_schedule(4) } else { Net::new(4, 0, by_default) };
+        net.stop(3);
+        let root = named_and_published(&mut net, 0..3);
+        let header = net.header(0, root).unwrap().unwrap();
+        net.advance(slots);
+        for node in [3, 3, 0, 1, 2] {
+            if node == 3 {
+                net.restart(node)
+            } else {
+                net.wipe(node)
+            }
+            net.wait_until_ready(node);
+            assert_eq!(net.header(node, root), Ok(Some(header)), "{is_named}, {slots}");
+            net.nodes[node].receipts.clear();
+            net.report(node, Report::ReceiptWanted { block: header.id(), is_overdue: false });
+            assert_eq!(net.nodes[node].receipts, [header.id()], "{is_named}, {slots}");
+        }
+    }
+}
+
+#[test]
+fn a_liars_header_for_a_far_slot_is_neither_given_nor_kept() {
+    for tamper in [lists_for::<{ 1 << 40 }>, lists_for::<{ Slot::MAX }>] {
+        let mut net = Net::new(4, 0, only_slots_count);
+        let set = Epoch::first(0, net.epoch.roster().clone(), [1; 32], Arc::new(Listed(vec![3])));
+        restart_in(&mut net, set);
+        let root = net.block(100);
+        net.publish_by(3, root, 0..4);
+        net.tamper = tamper;
+        net.run(60);
+        assert!((0..3).all(|node| slot_of(&net, node, root) == Ok(Some(1))));
+        net.advance(120);
+        net.run(5);
+        assert!(!net.hold(0..3, root));
+    }
+}
+
+#[test]
+fn a_liars_header_for_an_unnamed_round_is_not_passed_on_and_delays_no_answer() {
+    let mut net = without_schedule(4);
+    let root = supplied(&mut net, [3]);
+    net.advance(10);
+    net.tamper = lists_for::<2>;
+    net.run(60);
+    for node in 0..3 {
+        assert_eq!(slot_of(&net, node, root), Ok(None));
+    }
+}
+
+#[test]
+fn a_node_whose_chain_stalls_raises_every_verdict() {
+    let mut net = Net::new(40, 0, by_default);
+    for _ in 0..12 {
+        net.slot += 1;
+        (0..39).for_each(|node| net.tell(node, net.slot));
+        let root = net.block(200_000);
+        net.publish(root, 0..39);
+        net.run(2);
+    }
+    (2..=net.slot).for_each(|slot| net.tell(39, slot));
+    net.run(20);
+    assert_eq!(available(&net, 39), 12);
+}
