@@ -31,11 +31,16 @@ fn serve(nodes: usize) -> Served {
 }
 
 fn serve_with(nodes: usize, set_up: impl Fn(Builder) -> Builder) -> Served {
+    let served = serve_at_once(nodes, set_up);
+    served.runtime.block_on(ready(&served.nodes));
+    served
+}
+
+fn serve_at_once(nodes: usize, set_up: impl Fn(Builder) -> Builder) -> Served {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
     let (runtime, cluster) = (runtime.unwrap(), Cluster::new(nodes));
     let nodes = Vec::from_iter((0..nodes).map(|at| set_up(cluster.builder(at)).start().unwrap()));
-    runtime.block_on(ready(&nodes));
     let serve = |node: &Node| {
         let server = Server::bind("127.0.0.1:0".parse().unwrap(), TOKEN).unwrap();
         let api = Api(server.local_addr().unwrap(), TOKEN);
@@ -324,7 +329,8 @@ fn while_a_segment_is_unread_custody_is_listed_only_where_the_list_is_whole() {
     let (chain, key) = (swell_protocol::ChainId::named("test"), crate::common::key(0));
     swell_store::Store::open(disk.clone(), &chain, &key, Default::default()).unwrap();
     std::fs::create_dir(folder.path().join("000000000000.custody")).unwrap();
-    let Served { apis, nodes, runtime, .. } = &serve_with(1, |builder| builder.disk(disk.clone()));
+    // Such a node is never ready.
+    let Served { apis, nodes, runtime, .. } = &serve_at_once(1, |it| it.disk(disk.clone()));
     let path = |root| format!("/v1/blocks/{root}/custody");
     // A supplied block is saved without the lane, which the unread file may have.
     let supplied = runtime.block_on(nodes[0].supply(block(1, 100_000))).unwrap();
