@@ -22,11 +22,12 @@ pub enum DiskJob {
     Draining(bool),
     /// Keep the highest slot that the chain is known to have reached. It needs no sync.
     Reached(Slot),
-    /// Keep these records of other validators' pins, each with its owner. Sync them within a second.
+    /// Keep these records of other validators' pins, each with its owner.
     Pins {
         /// The records.
         records: Vec<(PublicKey, PinRecord)>,
-        /// True if they atomically replace all earlier records. Otherwise they are appended.
+        /// True if they atomically replace all earlier records, within a second. Otherwise append them, sync, and
+        /// answer with [`DiskNews::PinsSaved`].
         is_all: bool,
     },
 }
@@ -43,6 +44,10 @@ pub enum DiskNews {
     Reached(Slot),
     /// The records that [`DiskJob::Pins`] has left in the directory, oldest first.
     Pins(Vec<(PublicKey, PinRecord)>),
+    /// The outcome of a [`DiskJob::Pins`] that appends.
+    PinsSaved(Result<(), DiskError>),
+    /// True while the disk may have records of pins that could not be read.
+    PinsUnread(bool),
     /// The synced state of the drain: at the start, and in answer to [`DiskJob::Draining`].
     Draining(Result<bool, DiskError>),
     /// The outcome of the save with this id.

@@ -229,6 +229,7 @@ impl Keeper {
                 self.expiry.on_unread(cx.now, is_unread);
                 self.dating.is_disk_unread = is_unread;
             }
+            DiskNews::PinsSaved(_) | DiskNews::PinsUnread(_) => {}
             DiskNews::Looked => self.on_looked(cx),
         }
     }

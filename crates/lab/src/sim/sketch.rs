@@ -130,6 +130,9 @@ impl Sketch {
             DiskJob::Save(save) if is_failing => {
                 return Some(DiskNews::Saved(save.id, Err(DiskError)));
             }
+            DiskJob::Pins { is_all: false, .. } if is_failing => {
+                return Some(DiskNews::PinsSaved(Err(DiskError)));
+            }
             DiskJob::Draining(_) if is_failing => return Some(DiskNews::Draining(Err(DiskError))),
             DiskJob::Reached(_) | DiskJob::Pins { .. } if is_failing => {}
             DiskJob::Save(save) => {
@@ -143,7 +146,10 @@ impl Sketch {
             }
             DiskJob::Reached(slot) => files.reached = Some(slot),
             DiskJob::Pins { records, is_all: true } => files.pins = records,
-            DiskJob::Pins { records, is_all: false } => files.pins.extend(records),
+            DiskJob::Pins { records, is_all: false } => {
+                files.pins.extend(records);
+                return Some(DiskNews::PinsSaved(Ok(())));
+            }
         }
         None
     }

@@ -147,3 +147,15 @@ fn a_power_cut_while_pins_are_replaced_leaves_all_the_old_or_all_the_new() {
     disk::flip_bit(&disk, &files(&disk, ".pins")[0], 40).unwrap();
     assert!(open(&disk).heard().pins == pins(140..200), "damage costs only its frame");
 }
+
+#[test]
+fn pins_outlast_a_power_cut_once_they_are_answered() {
+    let work = |store: &Store| {
+        store.perform(DiskJob::Pins { records: pins(0..70), is_all: false });
+        store.heard().are_pins_saved
+    };
+    cut_everywhere(&MemoryDisk::default(), work, |are_saved, is_finished, store| {
+        assert!(are_saved || !is_finished);
+        assert!(!are_saved || store.heard().pins == pins(0..70));
+    });
+}

@@ -26,6 +26,7 @@ pub struct Heard {
     pub has_unread_spans: bool,
     pub missed: Option<Slot>,
     pub is_unread: bool,
+    pub are_pins_saved: bool,
     pub pins: Vec<(PublicKey, PinRecord)>,
     pub reached: Slot,
     pub draining: Option<Result<bool, DiskError>>,
@@ -74,6 +75,8 @@ impl Heard {
             DiskNews::Tombstones(roots) => self.tombstones = roots,
             DiskNews::Reached(slot) => self.reached = slot,
             DiskNews::Pins(records) => self.pins.extend(records),
+            DiskNews::PinsSaved(outcome) => self.are_pins_saved = outcome.is_ok(),
+            DiskNews::PinsUnread(_) => {}
             DiskNews::Draining(state) => self.draining = Some(state),
             DiskNews::Unread(is_unread) => self.is_unread = is_unread,
             DiskNews::Unreadable(..) | DiskNews::Loaded(..) | DiskNews::Looked => {}

@@ -85,7 +85,8 @@ impl Store {
             DiskJob::Delete(root, keys) => Write::Delete { root, keys, reports_seen },
             DiskJob::Draining(is_draining) => Write::Draining(is_draining),
             DiskJob::Pins { records, is_all } => {
-                jobs.writes.retain(|write| !(is_all && matches!(write, Write::Pins { .. })));
+                jobs.writes
+                    .retain(|write| !(is_all && matches!(write, Write::Pins { is_all: true, .. })));
                 Write::Pins { records, is_all }
             }
         };
@@ -95,6 +96,7 @@ impl Store {
         }
         match write {
             Write::Save(save, _) => self.post(|_| DiskNews::Saved(save.id, Err(DiskError))),
+            Write::Pins { is_all: false, .. } => self.announce(DiskNews::PinsSaved(Err(DiskError))),
             Write::Draining(_) => self.post(|_| DiskNews::Draining(Err(DiskError))),
             Write::Delete { .. } | Write::Pins { .. } => {}
         }
@@ -124,6 +126,7 @@ impl Store {
             (std::mem::take(&mut jobs.writes), std::mem::take(&mut jobs.has_ticked))
         };
         let (mut saves, mut deleted) = (Vec::<(Save, Stamp)>::new(), Vec::new());
+        let mut appends = 0;
         for write in writes {
             match write {
                 Write::Save(save, stamp) => saves.push((*save, stamp)),
@@ -140,10 +143,16 @@ impl Store {
                     let outcome = self.write_drain_mark(is_draining).or(Err(DiskError));
                     self.post(|_| DiskNews::Draining(outcome.map(|()| is_draining)));
                 }
-                Write::Pins { records, is_all } => locked(&self.pins).add(records, is_all),
+                Write::Pins { records, is_all } => {
+                    locked(&self.pins).add(records, is_all);
+                    appends += usize::from(!is_all);
+                }
             }
         }
         self.save_all(saves);
+        for _ in 0..appends {
+            self.announce(DiskNews::PinsSaved(self.write_pins().or(Err(DiskError))));
+        }
         locked(&self.tombstones).add(&deleted);
         self.write_notes(has_ticked);
         self.free_space(has_ticked);
@@ -194,6 +203,11 @@ impl Store {
                 DiskNews::Saved(id, (outcome.is_ok() && is_held).then_some(()).ok_or(DiskError))
             });
         }
+    }
+
+    fn write_pins(&self) -> Result<(), Fault> {
+        self.prepare_to_write()?;
+        Ok(locked(&self.pins).flush(&*self.disk, &self.seal)?)
     }
 
     fn write_drain_mark(&self, is_draining: bool) -> Result<(), Fault> {

@@ -108,8 +108,9 @@ impl Store {
 
     pub(crate) fn read_pins(&self) {
         let (records, trouble) = locked(&self.pins).read(&*self.disk, &self.seal);
-        locked(&self.health).unread_pins = trouble;
         self.announce(DiskNews::Pins(records));
+        self.announce(DiskNews::PinsUnread(trouble.is_some()));
+        locked(&self.health).unread_pins = trouble;
     }
 
     /// Writes what is due. The ages and new pins are written only when the clock `has_ticked`.
