@@ -389,7 +389,11 @@ impl Signer {
         if twin.is_some_and(|twin| twins::is_echo_of(twin, self.process)) {
             self.votes.on_twin(members);
         }
-        let react = |twin| twins::react(sent, rank, self.inquired_at, twin);
+        let gives_way = self.votes.gives_way(now);
+        let react = |twin| match gives_way {
+            true => twins::give_way(sent, self.inquired_at, twin),
+            false => twins::react(sent, rank, self.inquired_at, twin),
+        };
         let reply = match twin.map_or(Reaction::Reply, react) {
             Reaction::Ignore => None,
             Reaction::Reply => Some(rank),
@@ -402,7 +406,11 @@ impl Signer {
                 self.stand_by(now, until);
                 let is_due = twin.is_some_and(|twin| self.echoes.take(twin.sent.process));
                 // A winner must know that the loser has been signing.
-                is_due.then_some(if rank == Rank::Active { rank } else { Rank::Standby })
+                is_due.then_some(if rank == Rank::Active && !gives_way {
+                    rank
+                } else {
+                    Rank::Standby
+                })
             }
         };
         if let Some(rank) = reply {

@@ -124,3 +124,11 @@ pub(crate) fn react(own: Moment, rank: Rank, since: Time, twin: &Presence) -> Re
         Rank::Active => Reaction::Inquire,
     }
 }
+
+/// Like [`react`], for a process that cannot sign. It keeps no twin on standby, and yields to one that is active.
+pub(crate) fn give_way(own: Moment, since: Time, twin: &Presence) -> Reaction {
+    match twin.rank {
+        Rank::Active if twin.echo.is_some() => react(own, Rank::Starting, since, twin),
+        _ => Reaction::Ignore,
+    }
+}

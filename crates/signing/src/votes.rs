@@ -28,6 +28,10 @@ const RETRY: (Duration, Duration) = (Duration::from_millis(20), Duration::from_s
 /// A voter with no link is dialled this often, and a link to one is kept for this long after each tick.
 const DIAL_GAP: Duration = Duration::from_secs(3);
 const DIALS_PER_TICK: usize = 16;
+/// A process that lacks a majority claims its key for the first of these times, then gives way for the second, and so on.
+/// A takeover fits the second. The first ends a tie, in which each process has the links to some voters.
+const CLAIMING: Duration = Duration::from_secs(6);
+const GIVING_WAY: Duration = Duration::from_secs(18);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Votes {
@@ -35,6 +39,8 @@ pub(crate) struct Votes {
     are_needed: bool,
     /// True if a voter may have voted for a twin before its next link to this process.
     are_contested: bool,
+    /// Since when this process has needed a majority, and has not had one.
+    short_since: Option<Time>,
     /// The voters of each set that has live slots or comes next, by its first slot.
     voters: BTreeMap<Slot, Voters>,
     /// The vote on each link that has had an answer.
@@ -78,6 +84,12 @@ impl Votes {
         self.most(members.slot(), members, |_| true)
     }
 
+    /// True while this process lets its twin try for the majority that it lacks itself.
+    pub fn gives_way(&self, now: Time) -> bool {
+        let period = (CLAIMING + GIVING_WAY).as_secs();
+        self.short_since.is_some_and(|since| (now - since).as_secs() % period >= CLAIMING.as_secs())
+    }
+
     fn most(&self, slot: Slot, members: &Membership, test: impl Fn(&Vote) -> bool) -> bool {
         let epoch = members.epoch_of(slot).unwrap_or(members.current_epoch());
         let passes = |peer| self.votes.get(&peer).is_some_and(&test);
@@ -99,6 +111,7 @@ impl Votes {
     /// A twin may have signed any slot so far.
     pub fn forfeit(&mut self) {
         self.are_contested = true;
+        self.short_since = None;
         self.votes.clear();
     }
 
@@ -154,7 +167,9 @@ impl Votes {
 
     /// Keeps a link to each voter.
     pub fn on_tick(&mut self, cx: &mut Cx, links: &Links) {
-        self.are_contested |= self.are_needed && self.are_held(cx.members);
+        let are_held = self.are_held(cx.members);
+        self.are_contested |= self.are_needed && are_held;
+        self.short_since = (!are_held).then(|| self.short_since.unwrap_or(cx.now));
         let mut absent = Vec::new();
         for peer in self.voters.values().flat_map(Voters::peers) {
             let tried_at = self.tried_at.get(&peer).copied();

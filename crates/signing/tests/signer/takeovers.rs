@@ -67,6 +67,27 @@ fn in_a_partition_only_the_twin_with_most_of_the_others_signs() {
 }
 
 #[test]
+fn a_process_with_a_minority_gives_way_to_a_spare_that_reaches_the_rest() {
+    let (mut net, mut spare) = pair(4, 4, true);
+    let mut rest = Net::new(4);
+    rest.run(12.0);
+    std::mem::swap(&mut rest.nodes[0], &mut spare);
+    (2..4).for_each(|index| net.wipe(index));
+    net.reachable = |_| false;
+    for _ in 0..4 * 25 {
+        introduce(&mut rest.nodes[0], &mut net.nodes[0], net.now);
+        if !rest.nodes[0].signer.is_standby(rest.now) {
+            introduce(&mut net.nodes[0], &mut rest.nodes[0], net.now);
+            rest.link(0, 2..4);
+        }
+        [&mut net, &mut rest].into_iter().for_each(|it| it.run(0.25));
+    }
+    rest.begin(14);
+    rest.run(0.5);
+    assert!(rest.signs(14) && net.nodes[0].signer.is_standby(net.now));
+}
+
+#[test]
 fn a_spare_takes_over_with_the_peers_that_it_can_dial() {
     let (mut net, spare) = pair(9, 3, true);
     take_over(&mut net, spare, 1..3);
