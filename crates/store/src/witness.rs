@@ -120,6 +120,15 @@ impl Witness {
         state.missed = state.missed.max(Some(slot));
     }
 
+    /// Headers up to this slot are about to be deleted, although a flush has failed. If the gap cannot be
+    /// marked either, each later flush tries again.
+    pub fn mark_unwritten(&self, disk: &dyn Disk, slot: Slot) {
+        let (_writing, mut state) = (locked(&self.turns), locked(&self.state));
+        state.unwritten = state.unwritten.max(Some(slot));
+        drop(state);
+        self.write_gap(disk).ok();
+    }
+
     /// Writes and syncs what is due. If that fails it stays due, for the same file.
     pub fn flush(&self, disk: &dyn Disk, seal: &Seal) -> io::Result<()> {
         let mut turns = locked(&self.turns);

@@ -64,6 +64,30 @@ fn a_directory_that_comes_late_keeps_its_traces_and_tells_them() {
 }
 
 #[test]
+fn a_full_disk_that_deletes_headers_before_their_traces_are_written_remembers_the_gap() {
+    for has_room_again in [false, true] {
+        let disk = MemoryDisk::default();
+        let (store, block) = (open(&disk), Block::new(5, 100_000));
+        store.supply(5, &block.encoded).unwrap();
+        store.note_told(150);
+        disk.set_capacity(0);
+        store.witness(vec![[block.header; 2]]);
+        let used_bytes = disk.used_bytes();
+        store.prune(50);
+        assert!(disk.used_bytes() < used_bytes, "a full disk must be able to empty");
+        disk.set_capacity(u64::MAX);
+        if has_room_again {
+            store.write();
+        }
+        drop(store);
+        let store = open(&disk);
+        let heard = store.heard();
+        let expected = if has_room_again { (1, None) } else { (0, Some(150)) };
+        assert_eq!((heard.spans.len(), heard.missed), expected);
+    }
+}
+
+#[test]
 fn the_last_gap_that_the_protocol_names_outlasts_restarts() {
     let disk = MemoryDisk::default();
     for (slot, before) in [(7, None), (30, Some(7)), (9, Some(30)), (9, Some(30))] {

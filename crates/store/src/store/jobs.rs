@@ -231,7 +231,15 @@ impl Store {
         // A segment may be the only record of its headers. But a full disk must be able to empty.
         let may_delete = || match self.witness.flush(&*self.disk, &self.seal) {
             Ok(()) => true,
-            Err(error) => Fault::from(error) == Fault::Full || fault == Some(Fault::Full),
+            Err(error) => {
+                let is_full = Fault::from(error) == Fault::Full || fault == Some(Fault::Full);
+                if is_full {
+                    let slots = locked(&self.hints).slots;
+                    let present = slots.reached.max(slots.told.unwrap_or(0));
+                    self.witness.mark_unwritten(&*self.disk, present);
+                }
+                is_full
+            }
         };
         self.custody.free_space(fault.is_none(), may_delete);
     }
