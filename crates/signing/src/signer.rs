@@ -93,7 +93,7 @@ impl Signer {
             heartbeat: None,
             echoes: Echoes::default(),
             votes: Votes::default(),
-            start: Start::new(members),
+            start: Start::new(now, members),
             is_spare: false,
             is_new: true,
             standing: Standing::default(),

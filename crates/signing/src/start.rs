@@ -7,14 +7,15 @@
 //! - Every other validator has answered, and nothing shows that the disk is old or emptied.
 //! - The chain is [being launched](Inquiry::is_launch). Its first block could not be signed otherwise.
 
-use swell_types::{Config, Membership, Slot};
+use swell_types::{Config, Membership, Slot, Time};
 
 use crate::inquiry::Inquiry;
 use crate::slots::could_sign;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Start {
-    /// The slot in which this process started.
+    /// When this process started, and in which slot.
+    at: Time,
     slot: Slot,
     /// Absent until the first inquiry is over.
     is_launch: Option<bool>,
@@ -25,8 +26,14 @@ pub(crate) struct Start {
 }
 
 impl Start {
-    pub fn new(members: &Membership) -> Self {
-        Self { slot: members.slot(), is_launch: None, is_disk_stale: false, has_heard_all: false }
+    pub fn new(now: Time, members: &Membership) -> Self {
+        Self {
+            at: now,
+            slot: members.slot(),
+            is_launch: None,
+            is_disk_stale: false,
+            has_heard_all: false,
+        }
     }
 
     /// A witness has shown a later signature than the disk has, or the disk is new and the chain is not.
@@ -39,7 +46,10 @@ impl Start {
         if let Some(slot) = inquiry.start().filter(|_| inquiry.has_answers())
             && self.is_launch.is_none()
         {
-            (self.slot, self.is_launch) = (slot, Some(inquiry.is_launch(members)));
+            self.is_launch = Some(inquiry.is_launch(members));
+            if inquiry.began_at() == self.at {
+                self.slot = slot;
+            }
         }
         self.slot = self.slot.min(members.slot());
         self.has_heard_all = self.has_heard_all

@@ -1,8 +1,11 @@
 //! The (validator, block) pairs that the 2 s promise is about, with their floors and deadlines.
 
+use swell_protocol::quorum::SMALL_SET;
+
 use super::Facts;
 use super::floor::Floors;
 use crate::plan::Link;
+use crate::scenario::Slots;
 
 /// A validator counts for a block if it is live from this long before the publish...
 pub(crate) const LIVE_BEFORE_S: f64 = 6.0;
@@ -108,6 +111,26 @@ impl Facts<'_> {
             && self.owed_from_s(validator, block) <= start_s
     }
 
+    /// True if the signing rule makes a block's proposer give up its slot. By the clock, its earlier process could
+    /// have signed that slot, and its disk is not the one that it had, or it cannot hear from every validator.
+    fn is_lost_to_restart(&self, block: usize) -> bool {
+        let (plan, planned) = (self.plan, &self.plan.blocks[block]);
+        let (life, start_s) = (&self.lives[planned.proposer], self.publishes[block].start_s);
+        let restart_s = life.last_start_s(start_s);
+        if plan.node.slots != Slots::Clock || restart_s.is_infinite() {
+            return false;
+        }
+        let ahead_ms = life.during(restart_s, restart_s).map(|it| it.clock_ahead_ms).max();
+        let shown_s = restart_s + ahead_ms.unwrap_or(0).max(0) as f64 / 1e3;
+        let earliest = plan.slot_start(planned.slot.saturating_sub(plan.leeway() - 1));
+        let members = plan.members(planned.slot);
+        let answers = |&v: &usize| self.honest[v] && self.lives[v].live(restart_s, start_s);
+        earliest.as_secs_f64() <= shown_s
+            && (life.damage.contains(&restart_s)
+                || members.len() > SMALL_SET
+                || !members.iter().all(answers))
+    }
+
     fn excuse(&self, block: usize) -> Option<&'static str> {
         let publish = &self.publishes[block];
         let (start_s, until_s) = (publish.start_s, publish.start_s + LIVE_AFTER_S);
@@ -127,6 +150,8 @@ impl Facts<'_> {
             Some("its epoch was announced too late")
         } else if !self.lives[planned.proposer].live(needed_from_s, needed_s) {
             Some("its proposer was stopped")
+        } else if publish.root.is_none() && self.is_lost_to_restart(block) {
+            Some("its proposer could have signed the slot before its restart")
         } else if removed as f64 > self.plan.expect.max_offline * members.len() as f64 {
             Some("too many validators were removed")
         } else {

@@ -44,8 +44,12 @@ impl Block {
 impl Plan {
     /// The time from which a node whose slot is right takes a stream for this block's slot.
     pub fn earliest_stream(&self, block: &Block) -> Duration {
-        let leeway = (LEEWAY_S / self.node.slot_s.max(SHORTEST_SLOT_S)).max(2.0) as u64;
-        self.slot_start(block.slot.saturating_sub(leeway - 1))
+        self.slot_start(block.slot.saturating_sub(self.leeway() - 1))
             + Duration::from_secs_f64(WRITE_GAP_S)
+    }
+
+    /// A node signs only for a slot that is fewer than so many from its own.
+    pub(crate) fn leeway(&self) -> u64 {
+        (LEEWAY_S / self.node.slot_s.max(SHORTEST_SLOT_S)).max(2.0) as u64
     }
 }

@@ -71,6 +71,7 @@ pub(crate) struct Inquiry {
 struct Answer {
     /// The witness's slot in its first answer, and in its latest.
     slots: [Slot; 2],
+    first_at: Time,
     is_complete: bool,
     has_seen_blocks: bool,
     continuity: Continuity,
@@ -190,6 +191,10 @@ impl Inquiry {
         self.questions.needs_many_dials(now)
     }
 
+    pub fn began_at(&self) -> Time {
+        self.began_at
+    }
+
     pub fn start(&self) -> Option<Slot> {
         self.start
     }
@@ -205,12 +210,15 @@ impl Inquiry {
     /// The witnesses' slots count, since this node's clock or chain may have been behind.
     fn latest_start(&self, members: &Membership) -> Slot {
         let counted = self.answers.values().filter(|answer| answer.counts(members));
-        let theirs = counted.map(|answer| answer.slots[0]);
         if !members.follows_clock() {
-            return theirs.fold(members.slot(), Slot::max);
+            return counted.map(|answer| answer.slots[0]).fold(members.slot(), Slot::max);
         }
-        let ours = self.first_slot.min(members.slot());
-        theirs.min().filter(|slot| slot > members.calendar().live(ours).end()).unwrap_or(ours)
+        let (ours, calendar) = (self.first_slot.min(members.slot()), members.calendar());
+        let theirs = counted.map(|answer| {
+            let age = (answer.first_at - self.began_at).div_duration_f64(members.slot_duration());
+            calendar.before(answer.slots[0], age as u64)
+        });
+        theirs.min().filter(|slot| slot > calendar.live(ours).end()).unwrap_or(ours)
     }
 
     /// True if every other validator of a set has given an answer that counts.
@@ -259,14 +267,17 @@ impl Inquiry {
         let mut spans = Vec::from_iter(said.spans.0.iter().map(|(a, b)| a.slot..=b.slot));
         let earlier = self.answers.remove(&peer);
         let slots = [earlier.as_ref().map_or(slot, |it| it.slots[0]), slot];
+        let first_at = earlier.as_ref().map_or(now, |it| it.first_at);
         // The witness may have lost its disk since its earlier answer.
         for span in earlier.into_iter().flat_map(|it| it.spans) {
             if spans.len() < 4 * MAX_SPANS && !spans.contains(&span) {
                 spans.push(span);
             }
         }
-        self.answers
-            .insert(peer, Answer { slots, is_complete, has_seen_blocks, continuity, spans });
+        self.answers.insert(
+            peer,
+            Answer { slots, first_at, is_complete, has_seen_blocks, continuity, spans },
+        );
     }
 
     fn informed(&self) -> usize {

@@ -40,3 +40,29 @@ fn a_sample_does_not_free_a_slot_that_the_rest_of_a_large_set_has_certified() {
         assert_eq!([net.signs(10), net.signs(12)], [signs, true]);
     }
 }
+
+#[test]
+fn the_witnesses_date_a_start_whose_clock_was_behind_and_not_one_that_they_answer_late() {
+    for (seconds, signs) in [(1.0, false), (60.0, true)] {
+        let mut net = Net::new(4);
+        net.run(seconds);
+        net.begin(20);
+        net.link(0, 1..3);
+        net.run(4.0);
+        assert_eq!([net.signs(20), net.signs(22)], [signs, true]);
+    }
+}
+
+#[test]
+fn a_start_that_lacks_many_witnesses_after_its_first_seconds_says_that_it_must_dial() {
+    for (size, must_dial) in [(4, false), (40, true)] {
+        let mut net = Net::new(size);
+        net.run(3.0);
+        assert!(!net.nodes[0].signer.needs_many_dials(net.now));
+        net.run(2.0);
+        assert_eq!(net.nodes[0].signer.needs_many_dials(net.now), must_dial);
+        net.link(0, 1..size);
+        net.run(1.0);
+        assert!(!net.nodes[0].signer.needs_many_dials(net.now));
+    }
+}
