@@ -1,8 +1,8 @@
 //! The write buffer: blocks and chunks that wait for the disk.
 //!
 //! A node that has called a block available counts as holding it. So a block's verdict is *withheld* until the
-//! block has a place in the buffer, or a linked peer says that it has synced it. Only a block that such a
-//! *holder* has ever loses its place.
+//! block has a place in the buffer, or is *backed*: enough linked peers say that they have synced it. Only a backed
+//! block ever loses its place.
 //!
 //! Where several propose at once, each block counts against its proposer, its *owner*. An owner gets a place only
 //! if half as much as it then has stays free (Choudhury and Hahne, 1998), so floods leave room for the others.
@@ -84,8 +84,9 @@ struct Buffered {
     /// The virtual time of its save, while it waits for the disk.
     turn: Option<u64>,
     state: State,
-    /// A linked peer that says it has synced the block.
-    holder: Option<PeerId>,
+    /// The linked peers that say they have synced the block, and whether they are enough.
+    holders: BTreeSet<PeerId>,
+    is_backed: bool,
     serial: u64,
 }
 
@@ -151,7 +152,16 @@ impl Buffer {
         let (bytes, serial) = (source.bytes(commitment), self.serial);
         self.all.insert(
             root,
-            Buffered { source, bytes, owner, turn: None, state, holder: None, serial },
+            Buffered {
+                source,
+                bytes,
+                owner,
+                turn: None,
+                state,
+                holders: BTreeSet::new(),
+                is_backed: false,
+                serial,
+            },
         );
         match state {
             State::Placed => self.place(root),
@@ -237,7 +247,7 @@ impl Buffer {
         let mut waiting = self.withheld.clone();
         waiting.sort_by_key(|root| self.owned(self.all[root].owner));
         for root in waiting {
-            let Buffered { state: State::Withheld(timing), bytes, owner, holder, .. } =
+            let Buffered { state: State::Withheld(timing), bytes, owner, is_backed, .. } =
                 self.all[&root]
             else {
                 continue;
@@ -249,12 +259,12 @@ impl Buffer {
                 dropped.push(spare);
             }
             let has_place = self.has_place(owner, bytes);
-            if has_place || holder.is_some() {
+            if has_place || is_backed {
                 released.extend(self.verdict(root).map(|verdict| (root, verdict.clone(), timing)));
             }
             if has_place {
                 self.place(root);
-            } else if holder.is_some() {
+            } else if is_backed {
                 self.remove(root);
                 dropped.push(root);
             }
@@ -283,14 +293,14 @@ impl Buffer {
     fn spares(&self, is_saving: impl Fn(Root) -> bool) -> Vec<Root> {
         self.newest_first(|root, it| {
             matches!(it.state, State::Placed)
-                && (it.holder.is_some() || matches!(it.source, Source::Pieces(_)))
+                && (it.is_backed || matches!(it.source, Source::Pieces(_)))
                 && !is_saving(root)
         })
     }
 
-    /// The blocks of which no holder is known, newest first.
-    pub fn without_holder(&self) -> Vec<Root> {
-        self.newest_first(|_, it| it.holder.is_none() && matches!(it.source, Source::Verdict(_)))
+    /// The blocks that are not backed, newest first.
+    pub fn unbacked(&self) -> Vec<Root> {
+        self.newest_first(|_, it| !it.is_backed && matches!(it.source, Source::Verdict(_)))
     }
 
     fn newest_first(&self, counts: impl Fn(Root, &Buffered) -> bool) -> Vec<Root> {
@@ -299,13 +309,27 @@ impl Buffer {
         roots.into_iter().rev().map(|(&root, _)| root).collect()
     }
 
-    pub fn on_holder(&mut self, root: Root, peer: PeerId) {
-        self.all.entry(root).and_modify(|buffered| buffered.holder = Some(peer));
+    pub fn is_holder(&self, root: Root, peer: PeerId) -> bool {
+        self.all.get(&root).is_some_and(|buffered| buffered.holders.contains(&peer))
     }
 
-    /// A peer may come back without its disk.
+    pub fn on_holder(
+        &mut self,
+        root: Root,
+        peer: PeerId,
+        are_enough: impl Fn(&BTreeSet<PeerId>) -> bool,
+    ) {
+        if let Some(buffered) = self.all.get_mut(&root) {
+            buffered.holders.insert(peer);
+            buffered.is_backed = are_enough(&buffered.holders);
+        }
+    }
+
+    /// A peer may come back without its disk, so the holders of its blocks are counted afresh.
     pub fn on_link_down(&mut self, peer: PeerId) {
-        self.all.values_mut().for_each(|it| it.holder = it.holder.filter(|&holder| holder != peer));
+        for buffered in self.all.values_mut().filter(|it| it.holders.contains(&peer)) {
+            (buffered.holders, buffered.is_backed) = Default::default();
+        }
     }
 
     pub fn check_invariants(&self) {

@@ -32,12 +32,30 @@ pub enum DiskJob {
     },
 }
 
+/// A retention in both of its measures. The disk keeps one with each claim, since the settings can change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Promise {
+    /// The slot numbers that it spans.
+    pub slots: u64,
+    /// Its running time.
+    pub time: Duration,
+}
+
+impl Promise {
+    /// The shortest that covers both.
+    pub fn longer(self, other: Self) -> Self {
+        Self { slots: self.slots.max(other.slots), time: self.time.max(other.time) }
+    }
+}
+
 /// What the disk has done or found.
 #[derive(Clone, Debug)]
 pub enum DiskNews {
     /// A root's entry, read at the start before any connection, or as soon as the disk allows.
     /// It adds to what is known. Only [`Lost`](Self::Lost) takes anything away.
     Restored(Box<Restored>),
+    /// Follows [`Restored`](Self::Restored): the retention under which each claim was saved, and the claim's age.
+    Promised(Root, Vec<(ClaimKey, Promise, Duration)>),
     /// The roots that earlier processes have deleted, oldest first.
     Tombstones(Vec<Root>),
     /// The last [`DiskJob::Reached`] of an earlier process.

@@ -41,6 +41,11 @@ impl Swarm {
         }
     }
 
+    /// The retention for the disk to keep with each claim.
+    pub fn promise(&self) -> crate::custody::Promise {
+        self.custody.keeper().promise()
+    }
+
     fn on_chain(&mut self, has_changed: bool) {
         if has_changed {
             self.custody.on_chain(self.now, self.live.members());

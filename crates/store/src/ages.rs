@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use swell_protocol::Time;
+use swell_protocol::custody::Promise;
 use swell_protocol::wire::{Field, List, Malformed, Sink};
 
 use crate::disk::Disk;
@@ -24,23 +25,35 @@ pub(crate) const NOTE: Note = Note { name: "ages", label: "ages.4", copies: 1 };
 /// The most clocks that the file holds.
 const MAX_CLOCKS: usize = 8192;
 
-type Readings = List<Stamp, { 2 * MAX_CLOCKS }>;
+/// Runs, each with some nanoseconds.
+type Readings = List<([u8; 8], u64), { 2 * MAX_CLOCKS }>;
 
-/// A reading of one run's clock.
-#[derive(Clone, Copy, Debug)]
+/// When a claim was saved, by one run's clock, and under which retention.
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Stamp {
     pub run: u64,
     pub time: Duration,
+    pub promise: Promise,
+}
+
+impl Stamp {
+    /// Reads all but the retention, which format 4 lacks.
+    pub fn read_time(input: &mut Bytes) -> Result<Self, Malformed> {
+        let (run, nanos) = Field::read(input)?;
+        let (run, time) = (u64::from_le_bytes(run), Duration::from_nanos(nanos));
+        Ok(Self { run, time, promise: Promise::default() })
+    }
 }
 
 impl Field for Stamp {
     fn write(&self, sink: &mut impl Sink) {
         sink.put(&self.run.to_le_bytes()).put(&(self.time.as_nanos() as u64));
+        sink.put(&self.promise.slots).put(&(self.promise.time.as_millis() as u64));
     }
 
     fn read(input: &mut Bytes) -> Result<Self, Malformed> {
-        let (run, nanos) = Field::read(input)?;
-        Ok(Self { run: u64::from_le_bytes(run), time: Duration::from_nanos(nanos) })
+        let (stamp, (slots, ms)) = (Self::read_time(input)?, Field::read(input)?);
+        Ok(Self { promise: Promise { slots, time: Duration::from_millis(ms) }, ..stamp })
     }
 }
 
@@ -66,8 +79,13 @@ pub(crate) struct Ages {
 
 impl Ages {
     pub fn new(run: u64) -> Self {
-        let now = Stamp { run, time: Duration::ZERO };
+        let now = Stamp { run, ..Stamp::default() };
         Self { now, earlier: Clocks::new(), ticked_at: None, longest_save: Duration::ZERO }
+    }
+
+    /// Sets the retention of the stamps to come.
+    pub fn set_promise(&mut self, promise: Promise) {
+        self.now.promise = promise;
     }
 
     /// Advances every clock, and reads this run's.
@@ -117,7 +135,8 @@ impl Ages {
 /// The file lists each run's reading, and then the time since that run. Format 4 has only the first.
 pub(crate) fn read(disk: &dyn Disk, seal: &Seal) -> io::Result<Clocks> {
     let mut clocks = Clocks::new();
-    for Stamp { run, time } in NOTE.read::<Readings>(disk, seal)?.into_iter().flat_map(|it| it.0) {
+    for (run, nanos) in NOTE.read::<Readings>(disk, seal)?.into_iter().flat_map(|it| it.0) {
+        let (run, time) = (u64::from_le_bytes(run), Duration::from_nanos(nanos));
         let first = Clock { reading: time, since: Duration::ZERO };
         clocks.entry(run).and_modify(|clock| clock.since = time).or_insert(first);
     }
@@ -125,7 +144,9 @@ pub(crate) fn read(disk: &dyn Disk, seal: &Seal) -> io::Result<Clocks> {
 }
 
 pub(crate) fn write(disk: &dyn Disk, seal: &Seal, clocks: Clocks) -> io::Result<()> {
-    let both = |(run, it): (u64, Clock)| [it.reading, it.since].map(|time| Stamp { run, time });
+    let both = |(run, it): (u64, Clock)| {
+        [it.reading, it.since].map(|time| (run.to_le_bytes(), time.as_nanos() as u64))
+    };
     let readings = clocks.into_iter().take(MAX_CLOCKS).flat_map(both);
     NOTE.write::<Readings>(disk, seal, &List(readings.collect()))
 }

@@ -147,7 +147,10 @@ impl Custody {
         };
         let (name, mut end) = (segment_name(tail.number), tail.bytes);
         self.index().segments.on_append(tail.number);
-        let write = |Addition { commitment, claims, chunks }| {
+        let write = |Addition { commitment, mut claims, chunks }| {
+            for (claim, Stamp { promise, .. }) in &mut claims {
+                *promise = promise.longer(self.index().promise(commitment.root(), claim.key()));
+            }
             let manifest = Manifest {
                 start: end,
                 // An earlier process's last batches may be torn, and must be checked at each start.

@@ -3,7 +3,6 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::time::Duration;
 
 use bytes::Buf;
 use swell_protocol::{ChainId, Claim, Header, IndexSet, PublicKey, Span};
@@ -62,7 +61,7 @@ pub(crate) fn manifest(
     } else {
         Claim::Fetched { header: None, slot: None }
     };
-    let claims = vec![(claim, Stamp { run: clock(segment, segment_bytes), time: Duration::ZERO })];
+    let claims = vec![(claim, Stamp { run: clock(segment, segment_bytes), ..Stamp::default() })];
     Some(Manifest { claims, ..manifest })
 }
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use swell_codec::{Chunk, Root};
-use swell_protocol::custody::DiskNews;
+use swell_protocol::custody::{DiskNews, Promise};
 use swell_protocol::{ClaimKey, IndexSet};
 
 use self::entry::StoredClaim;
@@ -99,6 +99,12 @@ impl Index {
     pub fn claims_from(&self, root: Root, tail: u64) -> u64 {
         let claims = self.get(root).into_iter().flat_map(Entry::all_claims);
         claims.map(|stored| stored.segment).fold(tail, u64::min)
+    }
+
+    /// The retention of a stored claim. One that replaces it must have as much.
+    pub fn promise(&self, root: Root, key: ClaimKey) -> Promise {
+        let stored = self.get(root).and_then(|entry| entry.claims.get(&key));
+        stored.map(|stored| stored.stamp.promise).unwrap_or_default()
     }
 
     /// Must follow any change to which of a root's chunks are sound.
@@ -272,6 +278,7 @@ impl Index {
             entry.reported_in = report;
             let (restored, lost) = entry.restored(ages);
             news.push(DiskNews::Restored(Box::new(restored)));
+            news.push(DiskNews::Promised(root, entry.promises(ages)));
             news.extend((!lost.is_empty()).then(|| DiskNews::Lost(root, lost, Vec::new())));
             news.extend(self.unreadable(root));
         }

@@ -45,16 +45,17 @@ impl Field for Manifest {
 
     fn read(input: &mut Bytes) -> Result<Self, Malformed> {
         let (format, (start, synced_bytes)): (u8, _) = Field::read(input)?;
-        let (claims_from, claim): (_, fn(&mut Bytes) -> _) = match format.into() {
-            FORMAT_VERSION => (Field::read(input)?, Claim::read),
-            format4::FORMAT_VERSION => (0, format4::claim),
+        type Read<T> = fn(&mut Bytes) -> Result<T, Malformed>;
+        let (claims_from, claim, stamp): (_, Read<_>, Read<_>) = match format.into() {
+            FORMAT_VERSION => (Field::read(input)?, Claim::read, Stamp::read),
+            format4::FORMAT_VERSION => (0, format4::claim, Stamp::read_time),
             _ => return Err(Malformed),
         };
         let (commitment, (chunks, count)): (_, (_, u32)) = Field::read(input)?;
         if count as usize > MAX_CLAIMS {
             return Err(Malformed);
         }
-        let claims = (0..count).map(|_| Ok((claim(input)?, Stamp::read(input)?)));
+        let claims = (0..count).map(|_| Ok((claim(input)?, stamp(input)?)));
         let claims = claims.collect::<Result<_, _>>()?;
         Ok(Self { start, synced_bytes, claims_from, commitment, chunks, claims })
     }

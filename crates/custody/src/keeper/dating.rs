@@ -5,6 +5,8 @@
 //! so its word stops counting once the chain has published enough blocks, which a chain that replays does not.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
 
 use swell_codec::Root;
 use swell_types::{Claim, ClaimKey, Slot, Time};
@@ -17,6 +19,8 @@ use crate::view::{MAX_LEAD_RETENTIONS, Poll, Testimony};
 
 /// Late answers have a pin's poll repeated this often at most. Each time costs two saves.
 const MAX_REPEATS: u8 = 2;
+/// A poll waits this long for a linked validator, so a shorter silence has missed none.
+const LONG_SILENCE: Duration = Duration::from_secs(5);
 
 /// A pin whose slot a single validator can still put in doubt.
 #[derive(Clone, Copy, Debug)]
@@ -26,6 +30,8 @@ struct Provisional {
     /// The doubt ends at this count of live heights, or in this slot.
     last_live_height: u64,
     last_slot: Slot,
+    /// The slot of its first poll.
+    first_slot: Slot,
     repeats: u8,
     /// The highest [`Poll::lead`] so far. The validator that claimed it may have gone since.
     lead: Slot,
@@ -163,6 +169,7 @@ impl Keeper {
             // Liars may publish during a replay, but they have only a third of the turns.
             last_live_height: live_heights + calendar.retained() / 2,
             last_slot: calendar.after(poll.reached, MAX_LEAD_RETENTIONS * calendar.retained()),
+            first_slot: poll.reached,
             repeats: 0,
             lead: 0,
         };
@@ -181,7 +188,7 @@ impl Keeper {
         let Dating { provisional, live_heights, hurried_at, .. } = &mut self.dating;
         let is_ahead = reached > *cx.members.calendar().live(known).end();
         if !is_ahead && *hurried_at <= silence.start {
-            return;
+            return self.allow_for_slow_catching_up(cx, silence, reached);
         }
         let mut repeated = Vec::new();
         for (&(root, key), doubt) in provisional {
@@ -200,6 +207,30 @@ impl Keeper {
         }
         for (root, key) in repeated {
             self.ledger.set_slot(cx.now, root, key, None);
+            self.review(cx, root);
+        }
+    }
+
+    /// A chain may also catch up at its usual pace, and then most of its heights have no new block. So a pin
+    /// from before such a stretch counts from the slot of a validator that has missed its poll. That adds a
+    /// retention at most. In a large set nearly all validators miss each poll, so it shows nothing.
+    fn allow_for_slow_catching_up(&mut self, cx: &mut Cx, silence: Range<Time>, reached: Slot) {
+        if swell_types::quorum::is_large(cx.quorum.epoch())
+            || silence.end - silence.start < LONG_SILENCE
+        {
+            return;
+        }
+        let (calendar, live_heights) = (cx.members.calendar(), self.dating.live_heights);
+        let missed = self.dating.provisional.iter().filter(|&(&(root, key), doubt)| {
+            let slot = self.ledger.get(root).and_then(|entry| entry.lease(key)?.claim.slot());
+            let heights = calendar.distance(doubt.first_slot, reached);
+            let blocks = live_heights + calendar.retained() / 2 - doubt.last_live_height;
+            (silence.start < doubt.since && doubt.since <= silence.end)
+                && slot.is_some_and(|slot| slot < reached)
+                && (2 * blocks + calendar.leeway + 1..=calendar.kept()).contains(&heights)
+        });
+        for (root, key) in Vec::from_iter(missed.map(|(&pin, _)| pin)) {
+            self.ledger.set_slot(cx.now, root, key, Some(reached));
             self.review(cx, root);
         }
     }

@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `headers` | which headers become claims, and the verdict events for them |
 //! | `saving` | saves, reads and receipts |
+//! | `holders` | which unsaved blocks may leave memory |
 //! | `expiry` | the slot, deletion, and which validator sets stay |
 //! | `dating` | the slots of pins |
 //! | `false_slots` | telling a slot that was told in error from a replay |
@@ -28,6 +29,7 @@ mod false_slots;
 mod fetching;
 mod handover;
 mod headers;
+mod holders;
 mod judging;
 mod lists;
 mod lost_pins;
@@ -230,6 +232,7 @@ impl Keeper {
                 self.dating.is_disk_unread = is_unread;
             }
             DiskNews::PinsSaved(_) | DiskNews::PinsUnread(_) => {}
+            DiskNews::Promised(root, claims) => self.ledger.on_promised(cx.now, root, claims),
             DiskNews::Looked => self.on_looked(cx),
         }
     }
@@ -239,6 +242,11 @@ impl Keeper {
         self.save(cx, root);
         self.offer_chunks(cx, root);
         self.plan(cx, root);
+    }
+
+    /// The retention for the disk to keep with each claim that this process saves.
+    pub fn promise(&self) -> crate::Promise {
+        self.ledger.promise()
     }
 
     /// Panics if the parts disagree.

@@ -2,13 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use rand::seq::IteratorRandom;
 use swell_codec::{Chunk, Commitment, Pieces, Root, Verdict};
 use swell_types::seam::Command;
 use swell_types::wire::repair::Repair;
 use swell_types::{
-    BlockId, Checked, Claim, ClaimKey, Config, DiskError, Dropped, Event, FollowerId, Incident,
-    IndexSet, PeerId, Restored, Save, Slot, Term, Timing,
+    BlockId, Checked, Claim, ClaimKey, Config, DiskError, Dropped, Event, Incident, IndexSet,
+    PeerId, Restored, Save, Term, Timing,
 };
 
 use super::Keeper;
@@ -24,9 +23,6 @@ use crate::writes::{Supply, Write, Writes};
 const BLOCKS_SAVING: u64 = 3;
 /// A chain of small blocks still gets this much.
 const MIN_SAVING_BYTES: u64 = 4 << 20;
-/// When room runs short, so many peers are asked in each tick about so many blocks.
-const PEERS_CHECKED: usize = 8;
-const BLOCKS_CHECKED: usize = 8;
 /// So many answers may wait for the disk to look at its files. A peer asks again for the others.
 const MAX_AFTER_LOOK: usize = 1024;
 
@@ -124,7 +120,7 @@ impl Keeper {
         self.review(cx, root);
     }
 
-    fn release_verdicts(&mut self, cx: &mut Cx) {
+    pub(super) fn release_verdicts(&mut self, cx: &mut Cx) {
         let (released, dropped) = self.saving.buffer.release(|root| self.saving.writes.has(root));
         for (root, verdict, timing) in released {
             self.give_verdict(cx, root, &verdict, timing);
@@ -136,17 +132,6 @@ impl Keeper {
         }
     }
 
-    fn seek_holders(&mut self, cx: &mut Cx) {
-        let roots = self.saving.buffer.without_holder();
-        let (newest, older) = roots.split_at(roots.len().min(BLOCKS_CHECKED / 2));
-        let older = older.iter().choose_multiple(cx.rng, BLOCKS_CHECKED / 2);
-        for &root in newest.iter().chain(older) {
-            for peer in cx.live_peers().choose_multiple(cx.rng, PEERS_CHECKED) {
-                cx.request(peer, Repair::Check { root });
-            }
-        }
-    }
-
     pub(super) fn on_check(&mut self, cx: &mut Cx, peer: PeerId, root: Root) {
         let is_kept = self.ledger.get(root).is_some_and(|entry| {
             entry.held().len() >= entry.k() && entry.is_owed(cx.now, &self.ledger.retention)
@@ -154,14 +139,6 @@ impl Keeper {
         if is_kept && !self.drain.is_on() {
             let seen_in = self.downtime.seen_before.get(&peer).copied();
             cx.answer(peer, Repair::Holds { root, seen_in });
-        }
-    }
-
-    pub(super) fn on_holds(&mut self, cx: &mut Cx, peer: PeerId, root: Root, seen: Option<Slot>) {
-        if FollowerId::of(peer).is_none() {
-            seen.inspect(|&slot| self.count_holder(cx, peer, root, slot));
-            self.saving.buffer.on_holder(root, peer);
-            self.release_verdicts(cx);
         }
     }
 

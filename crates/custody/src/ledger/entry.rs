@@ -35,6 +35,8 @@ pub struct Lease {
     pub on_disk: OnDisk,
     /// The highest slot that a claim with this key has had. It outlasts a time with no slot.
     pub floor: Slot,
+    /// By so many slots the retention under which it was saved exceeds the present one.
+    pub(super) extra_slots: u64,
     /// When this process made the claim, or read it from the disk.
     pub since: Time,
     /// The end of the running time that is promised to others.
@@ -57,6 +59,7 @@ impl Lease {
         };
         Self {
             floor: claim.least_slot(),
+            extra_slots: 0,
             claim,
             on_disk: OnDisk::Absent,
             since: now,
@@ -71,6 +74,7 @@ impl Lease {
     pub(super) fn cover(&mut self, replaced: &Self) {
         self.floor = self.floor.max(replaced.floor);
         self.claim.raise_to(self.floor);
+        self.extra_slots = self.extra_slots.max(replaced.extra_slots);
         self.owed_until = self.owed_until.max(replaced.owed_until);
         self.kept_until = self.kept_until.max(replaced.kept_until);
     }
@@ -114,7 +118,10 @@ impl Lease {
     }
 
     pub fn is_owed(&self, now: Time, retention: &Retention) -> bool {
-        !self.is_far && retention.is_owed(now, self.term(now).slot, self.owed_until)
+        // Peers would refuse a published block beyond the present retention, so that is only kept.
+        let extra = if PINS.contains(&self.claim.key()) { self.extra_slots } else { 0 };
+        let slot = self.claim.slot().map(|slot| slot.saturating_add(extra));
+        !self.is_far && retention.is_owed(now, slot, self.owed_until)
     }
 }
 

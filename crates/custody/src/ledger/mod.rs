@@ -9,6 +9,7 @@
 mod digests;
 mod entry;
 mod lists;
+mod promises;
 mod retention;
 mod tombstones;
 
@@ -42,6 +43,8 @@ pub struct Ledger {
     /// The claims of expired slots, by the time at which each is next looked at.
     by_time: BTreeSet<(Time, ClaimKey, Root)>,
     lists: Lists,
+    /// Each value of [`Lease::extra_slots`] that the disk has brought.
+    extra_slots: BTreeSet<u64>,
     /// The lists have what was owed at this time.
     swept_at: Time,
 }
@@ -66,7 +69,16 @@ pub fn in_turn<T>(map: &BTreeMap<Root, T>, last: Option<Root>) -> impl Iterator<
 impl Ledger {
     pub fn new(retention: Retention) -> Self {
         let (tombstones, entries, by_slot, by_time, lists, swept_at) = Default::default();
-        Self { retention, tombstones, entries, by_slot, by_time, lists, swept_at }
+        Self {
+            retention,
+            tombstones,
+            entries,
+            by_slot,
+            by_time,
+            lists,
+            extra_slots: BTreeSet::new(),
+            swept_at,
+        }
     }
 
     pub fn get(&self, root: Root) -> Option<&Entry> {
@@ -207,7 +219,10 @@ impl Ledger {
         let before = edges(&self.retention);
         self.retention.on_slot(now, slot, supported);
         for (old, new) in before.into_iter().zip(edges(&self.retention)) {
-            self.look_at_slots(old.min(new)..old.max(new));
+            for extra in self.extra_slots.clone().into_iter().chain([0]) {
+                let [old, new] = [old, new].map(|edge| edge.saturating_sub(extra));
+                self.look_at_slots(old.min(new)..old.max(new));
+            }
         }
     }
 
@@ -356,7 +371,7 @@ impl Ledger {
         } else {
             lease.kept_until
         };
-        if slot < self.retention.oldest() {
+        if slot.saturating_add(lease.extra_slots) < self.retention.oldest() {
             return Some(until.max(self.retention.stands_at(slot)));
         }
         // A pin that took its slot from a clock that was ahead does not wait for that slot.

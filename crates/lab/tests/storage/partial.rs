@@ -261,3 +261,19 @@ fn a_compaction_that_does_not_fit_does_not_cost_each_later_save_a_segment() {
     (0..2).for_each(|_| store.pass(1));
     assert!(disk.used_bytes() < 600_000);
 }
+
+#[test]
+fn a_claim_keeps_its_retention_though_it_is_saved_again_under_a_shorter_one() {
+    use swell_protocol::custody::{DiskNews, Input, Promise};
+    let (disk, block) = (MemoryDisk::default(), Block::new(1, 3_000));
+    let promise = |slots| Promise { slots, time: Duration::from_secs(slots) };
+    for slots in [5000, 100] {
+        let store = open(&disk);
+        store.set_promise(promise(slots));
+        store.supply(1, &block.encoded).unwrap();
+    }
+    let store = swell_store::Store::open(Arc::new(disk), &chain(), &key(), Options::default());
+    assert!(store.unwrap().take_news().iter().any(|news| matches!(news,
+        swell_protocol::Input::Custody(Input::Disk(DiskNews::Promised(_, claims)))
+            if claims[0].1 == promise(5000))));
+}

@@ -79,7 +79,10 @@ impl Heard {
             DiskNews::PinsUnread(_) => {}
             DiskNews::Draining(state) => self.draining = Some(state),
             DiskNews::Unread(is_unread) => self.is_unread = is_unread,
-            DiskNews::Unreadable(..) | DiskNews::Loaded(..) | DiskNews::Looked => {}
+            DiskNews::Promised(..)
+            | DiskNews::Unreadable(..)
+            | DiskNews::Loaded(..)
+            | DiskNews::Looked => {}
         }
     }
 }

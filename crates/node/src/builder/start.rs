@@ -86,6 +86,7 @@ impl Builder {
             check_place(&config, epochs);
         }
         let swarm = Swarm::new(config, Tuning::default(), epochs[0].clone(), slot, now.time);
+        disk.store().set_promise(swarm.promise());
         let mut engine = (self.wrapper)(swarm);
         let later = epochs[1..].iter().cloned().map(Input::Epoch);
         for input in later.chain(restored) {

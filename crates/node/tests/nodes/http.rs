@@ -457,3 +457,26 @@ fn events_go_on_after_the_last_event_id_or_say_that_they_cannot() {
         assert_eq!((&*events[0][0], &events[1..]), ("lagged", &all[..]));
     }
 }
+
+#[test]
+fn a_start_with_a_shorter_retention_still_owes_a_supply_for_the_longer_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = std::sync::Arc::new(swell_store::Directory::new(folder.path()).unwrap());
+    let Served { nodes, runtime, .. } =
+        &serve_with(1, |builder| builder.disk(disk.clone()).retained_slots(5000));
+    let root = runtime.block_on(async {
+        advance(nodes, 1).await;
+        let root = nodes[0].supply(block(1, 5_000)).await.unwrap();
+        nodes[0].clone().shutdown().await;
+        root
+    });
+    let Served { apis, nodes, runtime, .. } =
+        &serve_with(1, |builder| builder.disk(disk.clone()).retained_slots(100));
+    for slot in 1..400 {
+        runtime.block_on(advance(nodes, slot));
+        // The pin may get its slot only now, at one of the first ticks.
+        std::thread::sleep(std::time::Duration::from_millis(5));
+    }
+    let listing = apis[0].json("GET", &format!("/v1/blocks/{root}/custody"), b"");
+    assert!(!listing["chunks"].as_array().unwrap().is_empty());
+}

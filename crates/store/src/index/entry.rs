@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use swell_codec::Commitment;
+use swell_protocol::custody::Promise;
 use swell_protocol::{Claim, ClaimKey, IndexSet, Restored};
 
 use crate::ages::{Ages, Stamp};
@@ -138,6 +139,11 @@ impl Entry {
             let unread = part.unreadable.difference(&part.damaged).difference(&sound);
             (!unread.is_empty()).then(|| (part.clone(), unread))
         })
+    }
+
+    /// The retention and the age of each claim.
+    pub fn promises(&self, ages: &mut Ages) -> Vec<(ClaimKey, Promise, Duration)> {
+        self.all_claims().map(|it| (it.claim.key(), it.stamp.promise, ages.age(it.stamp))).collect()
     }
 
     /// The entry as the protocol is told it, and the chunks that were saved but are damaged or unread.

@@ -28,11 +28,16 @@ pub(crate) struct Hints {
     pub is_draining: bool,
 }
 
-/// None of the first four touches the disk. The next run of [`Queue::Write`](crate::Queue::Write) does.
+/// None of the first five touches the disk. The next run of [`Queue::Write`](crate::Queue::Write) does.
 impl Store {
     /// Takes the spans of an [`Output::Witnessed`](swell_protocol::Output::Witnessed).
     pub fn witness(&self, spans: Vec<Span>) {
         self.witness.set(spans);
+    }
+
+    /// Takes the retention to keep with each claim that is saved from now on.
+    pub fn set_promise(&self, promise: swell_protocol::custody::Promise) {
+        locked(&self.ages).set_promise(promise);
     }
 
     /// Takes the link's rates, for the next process.

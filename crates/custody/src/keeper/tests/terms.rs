@@ -213,3 +213,67 @@ fn custody_names_the_slot_of_a_supply_that_a_restart_has_left_undated() {
     net.run(1);
     assert_eq!(named_slot(&net, 0, root), Some(5000));
 }
+
+#[test]
+fn a_pin_counts_from_the_slot_of_a_leader_that_returns_after_the_others_have_slowly_caught_up() {
+    let mut net = Net::new(4, 0, only_slots_count);
+    net.run(10);
+    net.cut(3);
+    net.tell(3, 41);
+    let root = supplied(&mut net, [0]);
+    net.run(20);
+    for _ in 0..40 {
+        net.advance(1);
+        net.run(6);
+    }
+    net.nodes[3].is_cut_off = false;
+    net.run(10);
+    assert_eq!(stored_pin(&net, 0, root).slot(), Some(41));
+    net.advance(140);
+    assert!(net.run_until(2000, is_empty));
+}
+
+#[test]
+fn a_full_disk_lets_no_available_block_go_on_the_word_of_less_than_a_third() {
+    for (count, hidden, holders) in
+        [(4, 0, 1), (4, 0, 2), (9, 0, 3), (9, 0, 4), (9, 7, 1), (140, 0, 1), (140, 0, 100)]
+    {
+        let mut net = Net::new(count, hidden, |config| config.max_block_bytes = 1_000_000);
+        let full = count - 1;
+        net.nodes[full].disk.is_full = true;
+        let roots = Vec::from_iter((0..12).map(|_| net.block(1_000_000)));
+        for &root in &roots {
+            net.advance(1);
+            net.publish(root, (0..holders).chain([full]));
+        }
+        let said = available(&net, full);
+        if 3 * holders > count || hidden > 0 {
+            assert_eq!(said, 12, "verdicts stop among {count}");
+            continue;
+        }
+        (0..holders).for_each(|holder| net.stop(holder));
+        net.nodes[full].disk.is_full = false;
+        net.run(10);
+        assert!(said > 0 && roots[..said].iter().all(|&root| net.hold([full], root)), "{count}");
+    }
+}
+
+#[test]
+fn a_claim_lasts_for_the_retention_under_which_it_was_saved() {
+    let mut net = Net::new(1, 0, only_slots_count);
+    let roots = [supplied(&mut net, [0]), published(&mut net, [0])];
+    net.run(5);
+    net.restart(0);
+    let promise = crate::Promise { slots: 500, time: Duration::from_secs(600) };
+    for root in roots {
+        let keys = net.nodes[0].disk.roots[&root].1.keys();
+        let claims = keys.map(|&key| (key, promise, Duration::ZERO)).collect();
+        net.input(0, Input::Disk(DiskNews::Promised(root, claims)));
+    }
+    net.advance(450);
+    net.run(700);
+    assert!(roots.iter().all(|&root| net.hold([0], root)));
+    assert_eq!(named_slot(&net, 0, roots[0]), Some(1));
+    net.advance(60);
+    assert!(net.run_until(700, is_empty));
+}

@@ -1,0 +1,13 @@
+# L44: one start with a shorter retention deleted a confirmed supply
+
+**Who found it.** The test of the operator's procedures.
+
+**How it showed.** The network retained 5,000 slots. One node ran for a second with a roster that retained 100, and deleted its sole copy of a supply.
+
+**Cause.** A claim stored no retention, so each process applied its own.
+
+**Fix.** Each claim stores its retention, and keeps the longer one when it is saved again. A pin stays owed for that long, and a published block stays on the disk. Claims of earlier formats have none.
+
+**Tests.** `a_start_with_a_shorter_retention_still_owes_…`, `a_claim_lasts_for_the_retention_under_which_it_was_saved`, `a_claim_keeps_its_retention_…`.
+
+**Cost.** Five bytes for each claim. Lowering the retention frees the disk only as the earlier blocks end, and a drain may wait for their pins.
