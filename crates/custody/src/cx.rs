@@ -11,6 +11,7 @@ use swell_types::wire::Control;
 use swell_types::wire::repair::Repair;
 use swell_types::{Config, Event, Membership, PeerId, Slot, Time};
 
+use crate::view::Reach;
 use crate::{DiskJob, Output, View};
 
 /// The price of the requests that may go to one peer between two ticks. It is half of the link's rate limit.
@@ -27,6 +28,8 @@ pub struct Env<'a> {
     pub members: &'a Membership,
     /// The last tick's snapshot, with the links that have come and gone since.
     pub links: &'a Links,
+    /// What those links have said of their own.
+    pub reach: &'a Reach,
     /// The quorum test of the set that is in force at the frontier.
     pub quorum: &'a Quorum,
     pub view: View,

@@ -16,6 +16,10 @@ pub enum Input {
     Fetch(Root, Time),
     /// After its first [`Fetch`](Self::Fetch): a get has begun, and may know its block's slot.
     Asked(Root, Option<Slot>),
+    /// A client waits to hear that this slot has no further block.
+    Close(Slot),
+    /// A client waits until this node has read its peers' lists afresh.
+    Check,
     /// The chain hands over a block. [`Output::Supplied`] follows.
     Supply(Arc<Encoded>),
     /// Begin or cancel a drain.

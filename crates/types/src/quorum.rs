@@ -164,10 +164,10 @@ impl Quorum {
         &self.candidates
     }
 
-    /// True if the validators that have answered hold two thirds of the stake, or carry a large set's
-    /// sample. This node's own stake counts towards the two thirds if it is among them, and never counts in the sample.
+    /// True if these validators hold two thirds of the stake. A sample proves over a third, and never two thirds:
+    /// most samples are carried by 55%.
     pub fn is_met(&self, answered: &IndexSet) -> bool {
-        self.weight(answered).is_quorum() || self.is_sample_carried(|it| answered.contains(it.0))
+        self.weight(answered).is_quorum()
     }
 
     /// True if these validators cannot all be liars: they hold over a third of the stake, or carry a

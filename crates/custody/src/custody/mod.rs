@@ -17,7 +17,7 @@ use swell_types::{Absence, Checked, Config, Header, Membership, PeerId, Slot, Ti
 use self::parts::Parts;
 use crate::cx::{Cx, Env};
 use crate::keeper::Keeper;
-use crate::view::View;
+use crate::view::{Reach, View};
 use crate::{Input, Output, links};
 
 /// A chain gives late validator sets one by one, each within this long of the last.
@@ -28,6 +28,7 @@ const NEXT_SET_TIME: Duration = Duration::from_secs(1);
 pub struct Custody {
     config: Config,
     links: Links,
+    reach: Reach,
     quorum: Quorum,
     view: View,
     rng: ChaCha8Rng,
@@ -43,6 +44,7 @@ impl Custody {
     pub fn new(config: Config, members: &Membership, now: Time) -> Self {
         let mut custody = Self {
             links: Links::default(),
+            reach: Reach::default(),
             quorum: Quorum::new(&config.seed, members.current_epoch(), members.me()),
             view: View::default(),
             spent: BTreeMap::new(),
@@ -57,13 +59,14 @@ impl Custody {
     }
 
     fn run(&mut self, now: Time, members: &Membership, step: impl FnOnce(&mut Parts, &mut Cx)) {
-        let Self { config, links, quorum, view, rng, spent, outputs, parts, .. } = self;
+        let Self { config, links, reach, quorum, view, rng, spent, outputs, parts, .. } = self;
         let frontier = members.slot().max(view.proven);
         let in_force = members.epoch_of(frontier).unwrap_or(members.current_epoch());
         if in_force.fingerprint() != quorum.epoch().fingerprint() {
             *quorum = Quorum::new(&config.seed, in_force, members.me());
         }
-        let (env, seen) = (Env { now, config, members, links, quorum, view: *view }, outputs.len());
+        let (env, seen) =
+            (Env { now, config, members, links, reach, quorum, view: *view }, outputs.len());
         let cx = &mut Cx { env, rng, spent, outputs };
         step(parts, cx);
         parts.follow_outputs(cx, seen);
@@ -71,8 +74,8 @@ impl Custody {
     }
 
     fn env<'a>(&'a self, now: Time, members: &'a Membership) -> Env<'a> {
-        let Self { config, links, quorum, view, .. } = self;
-        Env { now, config, members, links, quorum, view: *view }
+        let Self { config, links, reach, quorum, view, .. } = self;
+        Env { now, config, members, links, reach, quorum, view: *view }
     }
 
     /// Takes something that a client or the disk has done.
@@ -83,6 +86,7 @@ impl Custody {
     /// Takes every report of the live path.
     pub fn on_report(&mut self, now: Time, members: &Membership, report: &Report) {
         links::update(&mut self.links, report);
+        self.reach.on_report(members, report);
         self.run(now, members, |parts, cx| parts.on_report(cx, report));
     }
 
@@ -167,16 +171,43 @@ impl Custody {
         let is_superseded = facts.latest_slot > facts.header.map(|header| header.slot);
         if is_superseded && (now < self.sets_settle_at || !view.is_sure_of_set(members)) {
             return Err(Absence::CatchingUp);
-        } else if facts.header.is_some() {
-            return Ok(facts.header);
         }
-        // A header is missing where the block of an unknown root would be, if no header can have been missed.
-        let mut evidence = self.parts.general_evidence(&self.env(now, members));
-        evidence.network.is_current &=
-            keeper.knows_headers(&self.env(now, members)) && !view.is_partitioned;
+        // A leap of the slot hides no header that is later than the current slot.
+        let is_current = facts.header.is_some_and(|header| header.slot >= members.slot());
+        if !(is_current
+            && view.is_caught_up(members)
+            && keeper.is_in_touch(&self.env(now, members)))
+        {
+            self.knows_headers(now, members, facts.header.map_or(0, |header| header.slot))?;
+        }
+        Ok(facts.header)
+    }
+
+    /// Fails with `Held` or `CatchingUp` if this node may lack a header that a quorum has, of slot `from` or later.
+    /// It must then deny no header, and call none the latest.
+    pub fn knows_headers(
+        &self,
+        now: Time,
+        members: &Membership,
+        from: Slot,
+    ) -> Result<(), Absence> {
+        let env = self.env(now, members);
+        let mut evidence = self.parts.general_evidence(&env);
+        evidence.network.is_current &= self.keeper().knows_headers(&env, from);
         match evidence.absence() {
-            Absence::Missing | Absence::Expired => Ok(None),
+            Absence::Missing | Absence::Expired => Ok(()),
             absence => Err(absence),
         }
+    }
+
+    /// True if a slot can have no block but those that peers had at the last check. That takes an [`Input::Close`].
+    pub fn is_closed(&self, now: Time, members: &Membership, slot: Slot) -> bool {
+        let passed_at = self.parts.monitor.passed_at(members, slot);
+        self.keeper().is_closed(&self.env(now, members), slot, passed_at)
+    }
+
+    /// True if a question of this time must wait for an [`Input::Check`].
+    pub fn needs_check(&self, now: Time, members: &Membership, asked_at: Time) -> bool {
+        self.keeper().needs_check(&self.env(now, members), asked_at)
     }
 }

@@ -47,13 +47,19 @@ impl Parts {
             reached: self.keeper.reached(),
             aged: self.keeper.aged_slot(cx.now),
             lasting: self.keeper.lasting_slot(cx),
-            knows_headers: self.keeper.knows_headers(cx),
+            knows_headers: self.keeper.knows_headers(cx, 0),
             awaits_poll: self.keeper.awaits_poll(),
         }
     }
 
     pub fn review_view(&mut self, cx: &mut Cx) {
         self.monitor.on_chain(cx, self.local(cx));
+        self.keeper.follow_partition(cx);
+    }
+
+    fn update_view(&mut self, cx: &mut Cx, report: &Report) {
+        self.monitor.on_report(cx, self.local(cx), report);
+        self.keeper.follow_partition(cx);
     }
 
     pub fn on_chain(&mut self, cx: &mut Cx) {
@@ -68,6 +74,10 @@ impl Parts {
                 self.request(cx, root, slot);
             }
             Input::Asked(root, slot) => self.on_asked(cx, root, slot),
+            Input::Close(slot) => {
+                self.keeper.close(cx, slot, self.monitor.passed_at(cx.members, slot))
+            }
+            Input::Check => self.keeper.check(cx),
             Input::Supply(block) => {
                 let askers = self.wanted.on_supplied(block.commitment().root());
                 self.keeper.supply(cx, Supply { block, askers });
@@ -113,7 +123,7 @@ impl Parts {
             cx.spent.clear();
         }
         if let Report::LinkUp(_) | Report::LinkDown(_) | Report::Tick(_) = report {
-            self.monitor.on_report(cx, self.local(cx), report);
+            self.update_view(cx, report);
         }
         self.keeper.on_report(cx, report);
         match *report {
@@ -181,7 +191,7 @@ impl Parts {
                 header.id().root
             }
             _ => {
-                self.monitor.on_report(cx, self.local(cx), report);
+                self.update_view(cx, report);
                 let testimony = self.monitor.take_testimony();
                 return testimony.into_iter().for_each(|it| self.keeper.on_testimony(cx, it));
             }

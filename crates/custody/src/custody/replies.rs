@@ -81,8 +81,11 @@ impl Parts {
             Scope::Network { .. } => links::is_follower(peer),
         };
         if !(is_relayed && self.search.add_request(cx, peer, find)) {
-            let reply =
-                if wants_conclusion(peer, scope) { Reply::Unsure } else { self.own_reply(&facts) };
+            let reply = if wants_conclusion(peer, scope) {
+                Reply::Unsure
+            } else {
+                self.own_reply(root, &facts)
+            };
             return self.reply(cx, (peer, stamp), root, reply, &facts);
         }
         self.update_fetch(cx, root);
@@ -94,8 +97,8 @@ impl Parts {
     }
 
     /// What this node's own ledger has of a block that it cannot give.
-    fn own_reply(&self, facts: &Facts) -> Reply {
-        if self.keeper.is_unread() || facts.may_be_whole {
+    fn own_reply(&self, root: Root, facts: &Facts) -> Reply {
+        if self.keeper.is_unread() || facts.may_be_whole || self.keeper.may_have_lost(root) {
             Reply::Unsure
         } else if facts.readable > 0 {
             Reply::Part { chunks: facts.readable }
@@ -126,7 +129,7 @@ impl Parts {
                     _ => Reply::Unsure,
                 }
             } else {
-                self.own_reply(&facts)
+                self.own_reply(root, &facts)
             };
             if request.replied.replace(reply) != Some(reply) {
                 self.reply(cx, (peer, request.stamp), root, reply, &facts);

@@ -164,12 +164,10 @@ impl Keeper {
             }
         }
         let (ledger, state) = (&self.ledger, &mut self.handover);
-        let read = self.repairing.blocks.completed().keys().copied().chain(cx.members.me());
         state.skips_round = !cx.is_follower()
             && (cx.view.has_left
                 || cx.members.me().is_none()
-                || (cx.view.is_behind(cx.members)
-                    && cx.quorum.is_met(&read.map(|peer| peer.0).collect())));
+                || (cx.view.is_behind(cx.members) && self.repairing.has_lists(cx, Time::ZERO)));
         let silent = self.drain.confirmers().filter(|&peer| !cx.is_live(peer));
         let counted_by = (sure_set(cx), silent.map(|peer| peer.0).collect());
         if state.counted_by != counted_by {

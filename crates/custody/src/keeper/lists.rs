@@ -20,6 +20,11 @@ use crate::ledger::{Blocks, Digests};
 use crate::repair::Lister;
 use crate::{links, pins};
 
+fn is_outside_a_set(cx: &Cx) -> bool {
+    let mut begun = cx.members.epochs().iter().filter(|it| it.first_slot() <= cx.frontier());
+    !cx.is_follower() && begun.any(|epoch| epoch.find(&cx.members.key()).is_none())
+}
+
 impl Keeper {
     /// Sends the questions of the passes that are due.
     pub(super) fn ask_for_lists(&mut self, cx: &mut Cx) {
@@ -45,6 +50,10 @@ impl Keeper {
         let pages = usize::from(if cx.links.is_capped { 1 } else { pages.clamp(1, MAX_PAGES) });
         let per_page = if topic == Topic::Blocks { HEADERS_PER_PAGE } else { ROOTS_PER_MESSAGE };
         let list = match topic {
+            // This node has no chunks from a set that it is not in, but it fetches those blocks for a follower.
+            Topic::Blocks if links::is_follower(peer) && is_outside_a_set(cx) => {
+                self.ledger.list(Blocks::Known)
+            }
             Topic::Blocks => self.ledger.list(Blocks::Served),
             Topic::Pins => self.repairing.served_pins.entry(peer).or_insert_with(|| {
                 let places = owner.map(|it| self.records.list(now, it, &self.ledger.retention));
@@ -72,10 +81,9 @@ impl Keeper {
                 _ if number + 1 < count => Sequel::Page,
                 _ if found.len() > pages * per_page => Sequel::More,
                 _ if self.is_unread() && topic == Topic::Blocks => Sequel::Unread,
-                // A follower may have no other list to go by.
-                _ if links::is_follower(peer) && self.may_lack_blocks() => Sequel::Unread,
                 // An emptied keeper is not ready until it has this node's records, since this disk may go next.
                 _ if self.outbox.is_catching_up(peer) && topic == Topic::Blocks => Sequel::Soon,
+                _ if topic == Topic::Blocks => self.end_of_list(cx, peer),
                 _ => Sequel::End,
             };
             cx.send(peer, Repair::Page { id, number: number as u8, items, sequel });
@@ -108,7 +116,7 @@ impl Keeper {
         if !passes.expects(peer, page, &places) {
             return;
         }
-        let is_awaited = state.round != Round::Complete && !passes.completed().contains_key(&peer);
+        let is_awaited = state.awaits_list(cx, peer);
         state.answered_at = Some(cx.now);
         match items {
             Items::Blocks { headers, sets } => {
@@ -126,9 +134,11 @@ impl Keeper {
                 records.0.iter().for_each(|record| self.on_own_record(cx, peer, record));
             }
         }
-        self.ask_for_lists(cx);
-        if sequel == Sequel::End {
+        if matches!(sequel, Sequel::End | Sequel::Unsure) {
+            self.run_check(cx);
             self.end_round(cx);
+        } else {
+            self.ask_for_lists(cx);
         }
     }
 

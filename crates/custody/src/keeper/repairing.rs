@@ -3,7 +3,9 @@
 //! It compares lists with a contact every 1.5 s, and with other validators more slowly, and it fetches what is
 //! owed and not held. A *round* begins at each start, and after the node has been behind, paused or cut off: the node then reads
 //! the lists of a quorum and of its keepers, and is not ready until it has what they showed. Readiness may stop
-//! waiting for a peer or a block, but the loop goes on asking. A follower has one round, at its start, and reads its upstreams' lists.
+//! waiting for a further peer or for a block, but the loop goes on asking. A follower's round reads its upstreams' lists.
+
+mod knowledge;
 
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 use std::time::Duration;
@@ -15,9 +17,10 @@ use swell_types::seam::Command;
 
 use swell_types::{BlockId, Config, Epoch, FollowerId, Membership, PeerId, Slot, Time};
 
+use self::knowledge::Knowledge;
 use super::Keeper;
 use super::expiry::is_slot_guessed;
-use crate::cx::{Cx, Env, LINGER};
+use crate::cx::{Cx, LINGER};
 use crate::ledger::Digests;
 use crate::pins;
 use crate::repair::{Candidate, Fate, Passes};
@@ -61,8 +64,6 @@ const REVIEWS_PER_TICK: usize = 16;
 pub(super) enum Round {
     #[default]
     Listing,
-    /// Readiness has stopped waiting with no quorum, so it waits again for what a late peer lists.
-    Partial,
     Complete,
 }
 
@@ -85,16 +86,19 @@ pub(super) struct Repairing {
     dialled: BTreeMap<PeerId, Time>,
     /// The fingerprints of the sets for which those peers were chosen, the current one first.
     epochs: Vec<u64>,
-    /// Comparisons that began before this time may have missed headers.
-    stale_before: Time,
+    knowledge: Knowledge,
+    /// When the first list that the running check has read was begun. Routine comparisons renew each list's own time.
+    first_list_at: Option<Time>,
+    has_been_complete: bool,
     /// The slot at the last look, if it was no guess.
     slot: Option<Slot>,
     pub live_links: usize,
-    is_partitioned: bool,
     is_behind: bool,
     /// True if peers list a block that too few of them vouch for.
     is_in_doubt: bool,
-    /// When this round had read a quorum's lists, or a follower's first.
+    /// True if so many of the peers that were read list such a block that it is worth asking every validator.
+    is_doubt_credible: bool,
+    /// When this round had read most lists.
     quorum_at: Option<Time>,
     /// The validator that was last dialled for a routine comparison.
     visiting: Option<PeerId>,
@@ -110,7 +114,6 @@ impl Repairing {
     pub fn new(config: &Config, members: &Membership, now: Time) -> Self {
         Self {
             first_attended_slot: members.slot(),
-            stale_before: now,
             slot: config.earliest_slot.is_none().then_some(members.slot()),
             ticked_at: now,
             linked_at: now,
@@ -122,6 +125,7 @@ impl Repairing {
     pub fn on_link_down(&mut self, peer: PeerId) {
         self.blocks.on_link_down(peer);
         self.pins.on_link_down(peer);
+        self.knowledge.on_link_down(peer);
         // Once there is a quorum, a peer gains no time by linking again.
         if self.quorum_at.is_none() {
             self.dialled.remove(&peer);
@@ -143,35 +147,32 @@ impl Repairing {
         }
     }
 
-    fn has_quorum(&self, cx: &Cx) -> bool {
+    /// True if the peers that this round has read hold two thirds of the stake, or carry a large set's sample.
+    /// That shortens the wait for the others. Only a [check](knowledge) shows a quorum.
+    fn has_read_most(&self, cx: &Cx) -> bool {
         let answers = self.blocks.completed();
         answers.len() >= cx.quorum.candidates().len().min(1)
-            && cx
-                .quorum
-                .is_met(&answers.keys().copied().chain(cx.members.me()).map(|it| it.0).collect())
+            && (cx.complete_quorum(cx.quorum.epoch(), answers.keys().copied())
+                || cx.quorum.is_sample_carried(|peer| answers.contains_key(&peer)))
             && (self.keepers.is_empty() || !self.pins.completed().is_empty())
-    }
-
-    /// True if a follower has read one upstream's list, and has waited long enough for the others'.
-    fn has_read_upstreams(&mut self, cx: &Cx) -> bool {
-        let read = self.blocks.completed();
-        // Routine comparisons renew the times in `read`.
-        self.quorum_at = self.quorum_at.or(read.values().min().copied());
-        self.quorum_at.is_some_and(|first_at| {
-            cx.now - first_at >= LIST_PATIENCE || cx.live_peers().all(|it| read.contains_key(&it))
-        })
     }
 
     /// The peers that this round has yet to read. The sample goes first, since the signer needs the same links.
     fn unread(&self, cx: &Cx) -> Vec<PeerId> {
         let mut peers = Vec::new();
-        if quorum::is_large(cx.quorum.epoch()) && (self.is_in_doubt || !self.has_quorum(cx)) {
+        if quorum::is_large(cx.quorum.epoch()) && (self.is_in_doubt || !self.has_read_most(cx)) {
             let mut wanted = if self.is_in_doubt { 3 * FIRST_SAMPLE } else { FIRST_SAMPLE };
-            for (nth, &peer) in cx.quorum.candidates().iter().enumerate().take(quorum::SMALL_SET) {
+            // The check does not depend on this sample, so it may end early.
+            let (first, rest) = cx.quorum.candidates().split_at(quorum::SMALL_SET);
+            for (nth, &peer) in first.iter().enumerate() {
                 let is_overdue =
                     self.dialled.get(&peer).is_some_and(|&at| cx.now - at > BRIEF_DIAL_PATIENCE);
                 wanted += 2 * usize::from(nth < wanted && is_overdue && !self.has_read(peer));
                 peers.extend((nth < wanted).then_some(peer));
+            }
+            if self.is_doubt_credible {
+                let rest = first.iter().skip(peers.len()).chain(rest);
+                peers.extend(rest.filter(|&&peer| !cx.members.is_hidden(peer)));
             }
         }
         peers.extend(self.keepers.iter().chain(&self.others));
@@ -190,14 +191,9 @@ impl Keeper {
         self.repairing.round == Round::Listing || self.jobs.awaited().next().is_some()
     }
 
-    /// True if repair has compared its headers with its peers' since the start, and since the last pause,
-    /// partition or leap.
-    pub(crate) fn knows_headers(&self, cx: &Env) -> bool {
-        let state = &self.repairing;
-        let is_alone = cx.members.me().is_some() && cx.quorum.candidates().is_empty();
-        let needed = state.live_links.div_ceil(2).clamp(usize::from(!is_alone), FEW_PEERS);
-        let fresh = state.blocks.completed().values().filter(|&&at| at >= state.stale_before);
-        cx.now - state.ticked_at < PAUSE && fresh.count() >= needed || (is_alone && needed == 0)
+    /// True if an earlier disk may have confirmed this block, and repair has yet to get it or to give it up.
+    pub(crate) fn may_have_lost(&self, root: Root) -> bool {
+        self.repairing.round == Round::Listing || self.jobs.awaited().any(|it| it == root)
     }
 
     pub(super) fn on_link_up(&mut self, cx: &mut Cx, peer: PeerId) {
@@ -223,7 +219,7 @@ impl Keeper {
         {
             state.begin_reading(cx.now, peer);
         }
-        self.ask_for_lists(cx);
+        self.run_check(cx);
     }
 
     /// Chooses the peers to ask afresh, and reviews every root, if the validator sets have changed.
@@ -273,10 +269,8 @@ impl Keeper {
         state.pins.reset();
         state.dialled.clear();
         state.quorum_at = None;
-        state.stale_before = cx.now;
-        if !cx.is_follower() {
-            state.round = Round::Listing;
-        }
+        state.knowledge.on_outage(cx.now);
+        state.round = Round::Listing;
     }
 
     pub(super) fn on_chain_for_repair(&mut self, cx: &mut Cx) {
@@ -288,7 +282,7 @@ impl Keeper {
             let is_leap =
                 !calendar.live(previous.unwrap_or(state.first_attended_slot)).contains(&slot);
             if is_leap {
-                state.stale_before = cx.now;
+                state.knowledge.on_leap(cx.now);
             }
             if previous.is_none_or(|previous| slot < previous) {
                 state.first_attended_slot = slot;
@@ -299,7 +293,7 @@ impl Keeper {
         }
         self.follow_standing(cx);
         self.judge_candidates(cx);
-        self.compare_if_stale(cx);
+        self.run_check(cx);
         self.end_round(cx);
     }
 
@@ -315,34 +309,19 @@ impl Keeper {
         }
     }
 
-    fn compare_if_stale(&mut self, cx: &mut Cx) {
-        if !self.knows_headers(cx) && !self.repairing.is_behind {
-            let state = &mut self.repairing;
-            let is_stale =
-                |peer: &PeerId| state.blocks.completed().get(peer) < Some(&state.stale_before);
-            for peer in cx.live_peers().filter(is_stale).choose_multiple(cx.rng, FEW_PEERS) {
-                state.blocks.begin(cx.now, peer, None);
-            }
-        }
-        self.ask_for_lists(cx);
-    }
-
     pub(super) fn tick_repair(&mut self, cx: &mut Cx) {
         self.follow_sets(cx);
         let (now, live_links, state) = (cx.now, cx.live_peers().count(), &mut self.repairing);
         let elapsed = now - std::mem::replace(&mut state.ticked_at, now);
-        let was_partitioned = std::mem::replace(&mut state.is_partitioned, cx.view.is_partitioned);
-        let has_new_links = live_links > std::mem::replace(&mut state.live_links, live_links);
-        if elapsed >= PAUSE || (was_partitioned && (has_new_links || !state.is_partitioned)) {
-            state.stale_before = now;
-        }
+        state.live_links = live_links;
+        state.knowledge.on_tick(now, elapsed);
         state.served_pins.clear();
         state.blocks.on_tick();
         let is_away = now - state.linked_at >= PAUSE;
         if live_links > 0 || quorum::is_own(cx.members) {
             state.linked_at = now;
         }
-        if is_away && state.round != Round::Listing && !cx.is_follower() {
+        if is_away && state.round != Round::Listing {
             // Another process may have stood in for this one, and have confirmed blocks with its key.
             self.begin_round(cx);
         }
@@ -356,7 +335,8 @@ impl Keeper {
         if !self.repairing.is_behind {
             self.compare_routinely(cx);
         }
-        self.compare_if_stale(cx);
+        self.run_check(cx);
+        self.widen_check(cx);
         self.run_jobs(cx, elapsed.min(PAUSE));
         self.name_untaken(cx);
         self.end_round(cx);
@@ -376,6 +356,7 @@ impl Keeper {
             |it: &&Candidate| Weight::by_count(it.listers.len() as usize, read).includes_honest();
         let untaken = lacking(Fate::InDoubt).filter(is_credible).chain(lacking(Fate::NoRoom));
         self.jobs.untaken = untaken.map(|it| it.header.id().root).collect();
+        self.repairing.is_doubt_credible = lacking(Fate::InDoubt).any(|it| is_credible(&it));
         self.repairing.is_in_doubt = lacking(Fate::InDoubt).next().is_some();
     }
 
@@ -456,25 +437,25 @@ impl Keeper {
         self.name_untaken(cx);
         let state = &mut self.repairing;
         if cx.is_follower() {
-            if state.has_read_upstreams(cx) {
+            if state.knowledge.has_checked() {
                 state.round = Round::Complete;
             }
             return;
         }
-        let has_quorum = state.has_quorum(cx);
+        let has_most = state.has_read_most(cx);
         // Half of the keepers include one that has each recorded pin.
         let (read, mut unread): (Vec<_>, Vec<_>) =
             self.outbox.current_keepers().partition(|it| state.pins.completed().contains_key(it));
         unread.retain(|&peer| cx.is_live(peer) || !cx.members.is_hidden(peer));
         let knows_pins = read.len() >= unread.len();
         let for_dial = match () {
-            _ if state.pins.learnt_at().is_some() || (has_quorum && !knows_pins) => {
+            _ if state.pins.learnt_at().is_some() || (has_most && !knows_pins) => {
                 DIAL_PATIENCE_AFTER_LOSS
             }
-            _ if has_quorum && !state.is_in_doubt => BRIEF_DIAL_PATIENCE,
+            _ if has_most && !state.is_in_doubt => BRIEF_DIAL_PATIENCE,
             _ => DIAL_PATIENCE,
         };
-        state.quorum_at = (has_quorum && knows_pins).then(|| state.quorum_at.unwrap_or(cx.now));
+        state.quorum_at = (has_most && knows_pins).then(|| state.quorum_at.unwrap_or(cx.now));
         let is_coming = |(began_at, items): (Time, u32)| {
             let patience = match state.quorum_at {
                 Some(at) => LIST_PATIENCE.max(2 * (at - began_at)),
@@ -489,12 +470,14 @@ impl Keeper {
                 [None, None] => state.dialled.get(&peer).is_none_or(|&at| cx.now - at < for_dial),
                 running => running.into_iter().flatten().any(is_coming),
             };
-        if !state.unread(cx).iter().any(is_awaited) {
-            let was_listing = state.round == Round::Listing;
-            self.repairing.round = if has_quorum { Round::Complete } else { Round::Partial };
-            if was_listing {
-                self.record_restored_pins(cx);
-            }
+        // A node that is a quorum by itself has no list to wait for, once it has had its peers' in this process.
+        let has_lists = state.knowledge.has_checked()
+            || state.has_sure_lists(cx)
+            || (quorum::is_own(cx.members) && (state.has_been_complete || has_most));
+        let has_pins = read.len() >= unread.iter().filter(|&&peer| cx.is_live(peer)).count();
+        if has_lists && has_pins && !state.unread(cx).iter().any(is_awaited) {
+            (state.round, state.has_been_complete) = (Round::Complete, true);
+            self.record_restored_pins(cx);
         }
     }
 }

@@ -3,12 +3,12 @@
 //! A *pass* is a series of comparisons that covers one peer's whole list. A question that gets no answer is
 //! asked again, for as long as the link lasts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::Rng;
 use swell_types::wire::repair::{MAX_PAGES, Repair, Sequel, Topic};
-use swell_types::{BlockId, PeerId, Time};
+use swell_types::{BlockId, PeerId, Slot, Time};
 
 use crate::cx::Cx;
 use crate::ledger::Digests;
@@ -38,6 +38,8 @@ struct Pass {
     began_at: Time,
     after: Option<BlockId>,
     items: u32,
+    /// Blocks of later slots were published after the pass began.
+    last_slot: Option<Slot>,
     step: Step,
 }
 
@@ -46,6 +48,8 @@ pub struct Passes {
     running: BTreeMap<PeerId, Pass>,
     /// When each peer's last complete pass began.
     completed: BTreeMap<PeerId, Time>,
+    /// The peers whose last complete list rested on a quorum's.
+    sure: BTreeSet<PeerId>,
     learnt_at: Option<Time>,
     /// The signatures that lists have cost since the last tick.
     checks: u32,
@@ -61,6 +65,10 @@ impl Passes {
         &self.completed
     }
 
+    pub fn is_sure(&self, peer: PeerId) -> bool {
+        self.sure.contains(&peer)
+    }
+
     /// When the peer's running pass began, and how many items it has brought.
     pub fn progress(&self, peer: PeerId) -> Option<(Time, u32)> {
         self.running.get(&peer).map(|pass| (pass.began_at, pass.items))
@@ -68,7 +76,7 @@ impl Passes {
 
     /// Begins a pass, unless the peer has one.
     pub fn begin(&mut self, now: Time, peer: PeerId, after: Option<BlockId>) {
-        let pass = Pass { began_at: now, after, items: 0, step: Step::Due(now) };
+        let pass = Pass { began_at: now, after, items: 0, last_slot: None, step: Step::Due(now) };
         self.running.entry(peer).or_insert(pass);
     }
 
@@ -124,6 +132,14 @@ impl Passes {
                 continue;
             }
             let (id, pages) = (cx.rng.random(), if is_first { 1 } else { MAX_PAGES });
+            if topic == Topic::Blocks && cx.view.is_caught_up(cx.members) {
+                // New blocks may come faster than a list is read, so the pass skips them and asks for the list's end.
+                let live = cx.members.calendar().live(cx.frontier().max(cx.view.reached));
+                let last_slot = *pass.last_slot.get_or_insert(*live.end());
+                if pass.after.is_some_and(|after| after.slot > last_slot) {
+                    pass.after = Some(*BlockId::in_slots(0..=Slot::MAX).end());
+                }
+            }
             let ranges = own.ranges(id, pass.after);
             if cx.request(peer, Repair::Compare { id, topic, ranges, pages }) {
                 pass.step = Step::Asked { id, page: 0, at: now };
@@ -156,7 +172,12 @@ impl Passes {
         pass.items = pass.items.saturating_add(items.len() as u32);
         match (sequel, &mut pass.step) {
             (Sequel::Page, Step::Asked { page, .. }) => *page += 1,
-            (Sequel::End, _) => {
+            (Sequel::End | Sequel::Unsure, _) => {
+                _ = if sequel == Sequel::End {
+                    self.sure.insert(peer)
+                } else {
+                    self.sure.remove(&peer)
+                };
                 self.completed.insert(peer, pass.began_at);
                 self.running.remove(&peer);
             }

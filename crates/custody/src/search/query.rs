@@ -22,8 +22,6 @@ const STALL_TIME: Duration = Duration::from_millis(1500);
 const STRAGGLER_TIME: Duration = Duration::from_millis(150);
 /// A denial counts for this long, since the bytes may be published again.
 const DENIAL_TIME: Duration = Duration::from_secs(10);
-/// Fewer contacts than this do not speak for a large set. They may be all that a partition has left.
-const FEWEST_CONTACTS: usize = 16;
 
 /// The clients that wait for a root.
 #[derive(Clone, Copy, Debug)]
@@ -261,14 +259,10 @@ fn is_denial(reply: Reply) -> bool {
 }
 
 /// True if these peers and this node include a signer of every certificate of the epoch. A block needs no
-/// certificate, so even a node with most of the stake must hear somebody.
+/// certificate, so even a node with most of the stake must hear somebody. In a large set a peer speaks for those that it is
+/// linked to, since they would have given it the block.
 fn include_signer(cx: &Env, peers: &[PeerId], epoch: &Epoch) -> bool {
     let is_member = |peer: &PeerId| epoch.validator(*peer).is_some();
     let has_heard = peers.iter().any(is_member) || cx.members.count_others(epoch) == 0;
-    let contacts = cx.contacts().filter(is_member);
-    let among = contacts.clone().filter(|peer| peers.contains(peer)).count();
-    (has_heard && cx.complete_quorum(epoch, peers.iter().copied()))
-        || (quorum::is_large(epoch)
-            && among >= FEWEST_CONTACTS
-            && Weight::by_count(among, contacts.count()).is_quorum())
+    has_heard && cx.reaches_quorum(epoch, |peer| peers.binary_search(&peer).is_ok())
 }

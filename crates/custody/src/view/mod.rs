@@ -7,6 +7,7 @@
 mod pace;
 mod past_sets;
 mod peers;
+mod reach;
 mod relay;
 mod setup;
 mod survey;
@@ -23,6 +24,7 @@ use swell_types::{Config, Membership, RosterStatus, Slot, Time, quorum};
 
 use self::past_sets::PastSets;
 use self::peers::Peers;
+pub use self::reach::Reach;
 use self::upstreams::Upstreams;
 use crate::cx::Cx;
 use crate::links::{has_room, is_follower};
@@ -84,6 +86,8 @@ pub struct View {
     latest: Slot,
     /// A slot that over a third of the stake is in, or has passed. Blocks may expire by it.
     pub proven: Slot,
+    /// A slot that an honest peer has once reached. It is beyond the current one while the chain replays.
+    pub(crate) reached: Slot,
     /// This node's own slot expires blocks only up to about this one.
     pub supported: Slot,
     /// The earliest slot that any peer may be in by now.
@@ -185,6 +189,14 @@ impl Monitor {
         match &self.source {
             Source::Peers(peers) => peers.setups().map(setup::first_slot).collect(),
             Source::Upstreams(upstreams) => upstreams.setups().map(setup::first_slot).collect(),
+        }
+    }
+
+    /// When every proposer of a slot had answered that it was too late to sign for it.
+    pub fn passed_at(&self, members: &Membership, slot: Slot) -> Option<Time> {
+        match &self.source {
+            Source::Peers(peers) => peers.passed_at(members, slot),
+            Source::Upstreams(_) => None,
         }
     }
 

@@ -15,6 +15,7 @@ use swell_types::wire::Control;
 use swell_types::wire::lookup::{Lookup, PeerState, Setup, Statement};
 use swell_types::{Membership, PeerId, Slot, Time};
 
+use super::reach::Advertiser;
 use super::relay::{self, Relay};
 use super::survey::{Pace, Survey};
 use super::tally::{Answer, Dissent, Record, Tally};
@@ -68,6 +69,7 @@ pub struct Peers {
     surveyed: u64,
     survey: Survey,
     relay: Relay,
+    advertiser: Advertiser,
     start: Start,
     dissent: Dissent,
     /// This node's slot at the last change of the chain.
@@ -77,6 +79,8 @@ pub struct Peers {
     extra_polls: usize,
     /// The conclusions are worked out again at the first tick from this time on.
     review_at: Time,
+    /// The number of live links at the last tick.
+    live_links: usize,
     pub testimony: Option<Testimony>,
 }
 
@@ -89,6 +93,18 @@ impl Peers {
 
     pub fn setups(&self) -> impl Iterator<Item = &Setup> {
         self.records.values().filter_map(|record| record.setup.as_ref())
+    }
+
+    /// When every proposer of a slot had answered that it was too late to sign for it.
+    pub fn passed_at(&self, members: &Membership, slot: Slot) -> Option<Time> {
+        let too_late = members.calendar().after(slot, members.calendar().leeway);
+        let proposers = members.proposers(slot);
+        let mut others = proposers.iter().filter(|&&key| key != members.key());
+        let last = others.try_fold(Time::ZERO, |last, key| {
+            let answer = self.records.get(&members.find(key)?)?.answer?;
+            (answer.state.slot >= too_late).then_some(answer.heard_at.max(last))
+        });
+        last.filter(|_| !proposers.is_empty() && !members.is_untold(slot))
     }
 
     /// Has at least this many links polled at the next tick.
@@ -124,6 +140,7 @@ impl Peers {
                 self.questions.remove(&peer);
                 self.poll(cx, peer);
             }
+            Report::LinkDown(peer) => self.advertiser.on_link_down(peer),
             Report::Message(peer, ref message) => {
                 let Control::Lookup { message } = &**message else { return };
                 if !self.on_message(cx, local, setup, peer, message) {
@@ -152,6 +169,7 @@ impl Peers {
                 self.records.entry(peer).or_default().setup = Some(setup.clone());
                 return true;
             }
+            Lookup::Linked { .. } => return true,
             Lookup::Status { nonce: Some(nonce), state } => {
                 return self.on_answer(cx, peer, nonce, state);
             }
@@ -243,6 +261,11 @@ impl Peers {
         });
         self.questions.retain(|&peer, _| members.admits(peer));
         self.relay.on_tick(now);
+        self.advertiser.on_tick(cx);
+        let live_links = cx.sources().count();
+        if std::mem::replace(&mut self.live_links, live_links) != live_links {
+            self.review_at = now;
+        }
         if now >= self.review_at || self.records.len() <= FEW_RECORDS || self.start != Start::Over {
             self.review(cx, local, setup);
         }
@@ -324,7 +347,7 @@ impl Peers {
         if count == 0 {
             return;
         }
-        let open = cx.sources().filter(|link| links::has_room(link));
+        let open = cx.sources().filter(|it| links::has_room(it) && cx.members.admits(it.peer));
         let polled = open.map(|it| (self.questions.get(&it.peer).map(|it| it.sent_at), it.peer));
         let mut due = Vec::from_iter(
             polled.filter(|(at, _)| at.is_none_or(|at| cx.now - at >= MIN_POLL_GAP)),
@@ -407,9 +430,11 @@ impl Peers {
         new.unknown_set_from = new.unknown_set_from.map(|from| from.min(earlier));
         let old = std::mem::replace(&mut cx.env.view, new);
         let state = self.state(cx, local);
+        let relies_on_links =
+            |it| members.is_hidden(it) || members.current_epoch().validator(it).is_none();
         for link in cx.sources().filter(|link| links::has_room(link)) {
             if state.is_outvoted != old.is_outvoted()
-                || (state.is_partitioned != old.is_partitioned && members.is_hidden(link.peer))
+                || (state.is_partitioned != old.is_partitioned && relies_on_links(link.peer))
             {
                 cx.send(link.peer, Lookup::Status { nonce: None, state });
             }

@@ -16,8 +16,6 @@ use swell_types::{Epoch, IndexSet, Membership, PeerId, RosterStatus, Slot, Time}
 use super::{Local, MAX_LEAD_RETENTIONS, Poll, View, setup};
 use crate::cx::Env;
 
-/// A member of a large set is partitioned if it has fewer live links than this.
-const FEWEST_LINKS: usize = 8;
 /// A quorum may lag, so a poll waits this long for the other links. A node that is a quorum by itself waits for everybody.
 const MINORITY_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -99,6 +97,7 @@ impl Tally<'_> {
             has_left: self.has_left(),
             latest: self.honest_slot(|answer| answer.least_slot_now(now, members)),
             proven: self.proven_slot(),
+            reached: self.honest_max(self.epoch(), |answer| answer.state.reached),
             supported: self.supported_slot(local),
             least: self.answers().map(|(_, it)| it.likely_slot_now(now, members)).min(),
             aged: self.aged_slot(local),
@@ -182,6 +181,8 @@ impl Tally<'_> {
         };
         let supports = |record: &Record| record.answer.is_some() && !opposes(record);
         let (ayes, noes) = (self.those(epoch, supports), self.those(epoch, opposes));
+        let has_heard =
+            !ayes.is_empty() || (!self.members.is_outside() && self.records.values().any(supports));
         let is_outweighed = if quorum::is_large(epoch) {
             // One rich liar could outweigh all of a node's contacts, so they are counted.
             let share = |peers: &[PeerId]| self.share_of_contacts(|peer| peers.contains(peer));
@@ -193,8 +194,7 @@ impl Tally<'_> {
             Weight::of(epoch, noes).exceeds(self.with_own(epoch, &ayes))
                 || (ahead.exceeds(theirs) && !self.are_quorum(epoch, &ayes))
         };
-        self.members.count_others(epoch) == 0
-            || (self.records.values().any(supports) && !is_outweighed)
+        self.members.count_others(epoch) == 0 || (has_heard && !is_outweighed)
     }
 
     fn are_most_contacts(&self, test: impl Fn(&Record) -> bool) -> bool {
@@ -430,15 +430,18 @@ impl Tally<'_> {
         let (epoch, members) = (self.epoch(), self.members);
         let live = self.sources().count();
         if live == 0 || members.is_outside() {
-            return live == 0 && members.count_others(epoch) > 0;
+            // Other joiners and leavers hear of blocks no sooner than this one does.
+            let in_touch =
+                self.those(epoch, |it| it.answer.is_some_and(|it| !it.state.is_partitioned));
+            return members.count_others(epoch) > 0 && !in_touch.iter().any(|&it| self.is_live(it));
+        }
+        if quorum::is_large(epoch) {
+            return !self.reaches_quorum(epoch, |peer| self.is_live(peer));
         }
         let is_behind_nat = members.me().is_some_and(|me| members.is_hidden(me));
         let linkable = quorum::validators(epoch).filter(|&peer| {
             Some(peer) != members.me() && !(is_behind_nat && members.is_hidden(peer))
         });
-        if quorum::is_large(epoch) {
-            return 3 * live < linkable.take(3 * FEWEST_LINKS).count();
-        }
         let (linked, lacked): (Vec<_>, Vec<_>) = linkable.partition(|&peer| self.is_live(peer));
         // A node behind NAT cannot see on which side the others behind NAT are, but its links can.
         let mut cut_off =

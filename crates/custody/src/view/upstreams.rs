@@ -158,6 +158,7 @@ impl Upstreams {
             self.upstreams.iter().filter(|it| !it.is_loop).map(|it| it.proven).min().unwrap_or(0);
         let polls = heard.iter().filter_map(|it| self.upstreams[it.0].poll).chain(new.poll);
         new.poll = polls.max_by_key(|poll| poll.asked_at);
+        new.reached = new.poll.map_or(0, |poll| poll.reached);
 
         let mut rosters = setup::count(own, self.setups());
         (rosters.outvoted, rosters.outvoted_on_settings) = match rosters.heard {

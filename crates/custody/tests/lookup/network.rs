@@ -10,6 +10,7 @@ use swell_custody::{Custody, DiskJob, DiskNews, Input, Output, View};
 use swell_types::seam::{Command, Fetch, Link, Links, Report};
 use swell_types::wire::Control;
 use swell_types::wire::lookup::Lookup;
+use swell_types::wire::repair::{Repair, Sequel};
 use swell_types::*;
 
 const TICK: Duration = Duration::from_millis(250);
@@ -37,7 +38,7 @@ pub struct Network {
     pub now: Time,
     pub nodes: Vec<Node>,
     pub tamper: Tamper,
-    /// Unless this is set, repair's messages are dropped, so that only searches move blocks.
+    /// Unless this is set, lists are empty and repair's other messages are dropped, so that only searches move blocks.
     pub repairs: bool,
     pub dial_budget: usize,
     /// The roots that the lanes are bringing to every node.
@@ -323,6 +324,16 @@ impl Network {
                     Control::Lookup { message } => {
                         self.nodes[at].sent += 1;
                         (self.tamper)(at, to, message)
+                    }
+                    Control::Repair { message: Repair::Compare { ranges, .. } }
+                        if !self.repairs =>
+                    {
+                        ranges.digests.0.clear();
+                        true
+                    }
+                    Control::Repair { message: Repair::Page { sequel, .. } } if !self.repairs => {
+                        *sequel = Sequel::End;
+                        true
                     }
                     _ => self.repairs,
                 };

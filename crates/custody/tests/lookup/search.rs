@@ -184,12 +184,8 @@ fn a_block_over_the_limit_takes_an_honest_holder_or_a_certificate() {
         }
         assert_eq!(net.get(29, root(0), None, 5.0).is_ok(), is_taken, "{holders}, {is_certified}");
         let node = &net.nodes[29];
-        let header = node.custody.header(net.now, &node.members, root(0));
-        assert_eq!(
-            header.is_ok_and(|it| it.is_some()),
-            is_certified,
-            "its proposer was never named"
-        );
+        let header = node.custody.keeper().facts(root(0), &node.members).header;
+        assert_eq!(header.is_some(), is_certified, "its proposer was never named");
     }
 }
 

@@ -88,6 +88,10 @@ pub struct Driver {
     pub refusal: Option<OpenError>,
 }
 
+fn transient(absence: Absence) -> Error {
+    if absence == Absence::Held { Error::Unreadable } else { Error::CatchingUp }
+}
+
 impl Driver {
     /// Runs until it is told to stop, or the data directory proves to be another's, which is an error.
     /// It returns once that is free again.
@@ -378,6 +382,7 @@ impl Driver {
 
     pub fn is_ready(&self) -> bool {
         self.swarm().is_ready()
+            && !self.swarm().is_paused(self.now.time)
             && !self.lacks_set(self.swarm().slot())
             && self.store().lasting_fault().is_none()
     }
@@ -501,13 +506,28 @@ impl Driver {
 
     pub fn header(&mut self, root: Root) -> Result<Option<Header>, Error> {
         self.take_disk_news();
-        match self.swarm().header(self.swarm().now(), root) {
-            // Without its slot's set, a header seems to be signed by the wrong key.
-            Ok(None) if self.lacks_retained_set() => Err(Error::Unreadable),
-            Ok(header) => Ok(header),
-            Err(Absence::Held) => Err(Error::Unreadable),
-            Err(_) => Err(Error::CatchingUp),
+        let header = self.swarm().header(self.now.time, root).map_err(transient)?;
+        if header.is_none() {
+            self.knows_headers(0)?;
         }
+        Ok(header)
+    }
+
+    /// Gives a transient error if this node may lack a header of slot `from` or later.
+    pub fn knows_headers(&mut self, from: Slot) -> Result<(), Error> {
+        self.take_disk_news();
+        self.swarm().knows_headers(self.now.time, from).map_err(transient)?;
+        // Without its slot's set, a header seems to be signed by the wrong key.
+        if self.lacks_retained_set() { Err(Error::Unreadable) } else { Ok(()) }
+    }
+
+    /// If a question must wait for fresh lists, has them read and gives the question's time. With no time, it is asked now.
+    pub fn await_lists(&mut self, asked_at: Option<Time>) -> Option<Time> {
+        let asked_at = asked_at.unwrap_or(self.now.time);
+        self.swarm().needs_check(asked_at).then(|| {
+            self.handle(custody::Input::Check);
+            asked_at
+        })
     }
 
     /// A get begins, at the time that this gives.

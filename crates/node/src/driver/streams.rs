@@ -1,8 +1,7 @@
 //! What the writers and readers of streams ask of the network thread.
 
-use swell_codec::Root;
 use swell_protocol::live::Cut;
-use swell_protocol::{Header, ProposerError, PublicKey, Slot};
+use swell_protocol::{Header, ProposerError, PublicKey, Slot, custody};
 
 use super::Driver;
 use crate::error::Error;
@@ -76,18 +75,16 @@ impl Driver {
         let is_its = |header: &Header| proposer.is_none_or(|key| key == header.proposer);
         let header = swarm.headers_of(slot).find(is_its);
         let (calendar, current) = (swarm.calendar(), swarm.slot());
-        let age = if slot >= *calendar.live(current).start() || !self.knows_headers() {
+        let age = if slot >= *calendar.live(current).start() || self.knows_headers(slot).is_err() {
             Age::Open
         } else if self.swarm().is_slot_expired(slot, true) {
             Age::Expired
-        } else {
+        } else if header.is_some() || self.swarm().is_closed(slot) {
             Age::Over
+        } else {
+            self.handle(custody::Input::Close(slot));
+            Age::Open
         };
         Ok(Sighting { next, header, age })
-    }
-
-    /// True if this node would say that a root of which it has not heard has no header.
-    fn knows_headers(&mut self) -> bool {
-        self.header(Root::from_bytes([0; 32])).is_ok()
     }
 }

@@ -170,11 +170,9 @@ fn seek(
     (root, place): Wanted,
     threshold: Threshold,
 ) -> Result<oneshot::Receiver<AnyCertificate>, Error> {
-    let latest = driver.header(root)?;
-    let header = match place {
-        Some((slot, proposer)) => driver.swarm().header_in(slot, root, proposer),
-        None => latest,
-    };
+    let latest = driver.header(root);
+    let named = place.and_then(|(slot, proposer)| driver.swarm().header_in(slot, root, proposer));
+    let header = if named.is_some() { named } else { latest?.filter(|_| place.is_none()) };
     let header = header.ok_or(Error::NoHeader)?;
     let (block, epoch) = (header.id(), epoch_of(driver, header.slot)?);
     let mut signers = IndexSet::from(0..epoch.roster().validators().len() as u32);

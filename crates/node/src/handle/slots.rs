@@ -1,12 +1,19 @@
 //! The list of a slot's proposers and blocks.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use swell_codec::Root;
 use swell_protocol::{BlockState, BlockStatus, PublicKey, Slot};
+use tokio::time::{Instant, sleep};
 
 use super::Node;
 use crate::driver::Driver;
 use crate::error::Error;
+
+/// A call waits this long for fresh lists, which outlasts the wait for a silent upstream. It looks this often.
+const LISTS_PATIENCE: Duration = Duration::from_secs(12);
+const LISTS_POLL: Duration = Duration::from_millis(10);
 
 /// What a node knows of one slot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,13 +52,26 @@ impl Node {
     ///
     /// While the node may have missed a header that its peers have, it gives a [transient](Error::is_transient) error.
     pub async fn slot_blocks(&self, slot: Slot) -> Result<Option<SlotBlocks>, Error> {
+        self.await_lists().await?;
         self.ask(move |driver| list(driver, slot)).await?
+    }
+
+    /// Outside the validator set a node hears of blocks only from its peers' lists, so it reads them before it answers.
+    pub(super) async fn await_lists(&self) -> Result<(), Error> {
+        let (deadline, mut asked_at) = (Instant::now() + LISTS_PATIENCE, None);
+        while let Some(at) = self.ask(move |driver| driver.await_lists(asked_at)).await? {
+            if Instant::now() >= deadline {
+                return Err(Error::CatchingUp);
+            }
+            asked_at = Some(at);
+            sleep(LISTS_POLL).await;
+        }
+        Ok(())
     }
 }
 
 fn list(driver: &mut Driver, slot: Slot) -> Result<Option<SlotBlocks>, Error> {
-    // No block has this root, so its header is absent only where no header can have been missed.
-    let is_current = driver.header(Root::from_bytes([0; 32]));
+    let is_current = driver.knows_headers(slot);
     let (swarm, members) = (driver.swarm(), driver.swarm().live().members());
     let (proposers, rows) = (members.proposers(slot), swarm.slot_blocks(slot));
     let describe = |row: &BlockStatus| SlotBlock {

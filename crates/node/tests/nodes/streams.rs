@@ -201,6 +201,51 @@ async fn a_restart_ends_its_own_stream_and_not_one_that_it_reads() {
     assert_end(&mut others, StreamEnd::Abandoned { reason: Abandonment::Unfinished }).await;
 }
 
+#[tokio::test]
+async fn a_reader_that_is_two_slots_ahead_waits_for_a_stream_that_ends_one_slot_late() {
+    let cluster = Cluster::new(4);
+    let nodes = cluster.start().await;
+    let (bytes, mut ahead) = (block(0, 1000), readers(&nodes[3..], 0));
+    let mut writer = nodes[0].open_stream(0).await.unwrap();
+    writer.write(&bytes).unwrap();
+    assert_read(&mut ahead, &bytes).await;
+    advance(&nodes, 1).await;
+    advance(&nodes[3..], 3).await;
+    let early = tokio::time::timeout(std::time::Duration::from_secs(1), ahead[0].next()).await;
+    assert!(early.is_err(), "{early:?}");
+    writer.finish().await.unwrap();
+    assert_end(&mut ahead, available(&bytes)).await;
+}
+
+#[tokio::test]
+async fn a_leaver_and_its_follower_deny_no_block_of_the_next_set() {
+    let cluster = Cluster::new(5);
+    let builder = |index| cluster.builder_for(index, &cluster.validators[..4]);
+    let start = |index| builder(index).followers([key(4).public()]).start().unwrap();
+    let mut nodes = Vec::from_iter((0..4).map(start));
+    nodes.push(
+        builder(4).follow([Upstream { key: key(3).public(), address: None }]).start().unwrap(),
+    );
+    ready(&nodes).await;
+    for node in &nodes {
+        node.set_validators(Cluster::set(2, &cluster.validators[..3])).await.unwrap();
+    }
+    for slot in 2..8 {
+        advance(&nodes, slot).await;
+        ready(&nodes[..3]).await;
+        let bytes = block(slot as u8, 1000);
+        let mut publications = Vec::new();
+        for node in &nodes[..3] {
+            publications.extend(node.publish(slot, bytes.clone()).await);
+        }
+        publications.remove(0).dispersed(PATIENCE).await.unwrap();
+        for node in [&nodes[3 + slot as usize % 2], &nodes[4]] {
+            let header = crate::common::header_of(node, root_of(&bytes)).await;
+            assert_eq!(header.map(|it| it.slot), Some(slot));
+        }
+    }
+}
+
 /// Publishes other bytes than it has streamed.
 struct TwoFaced(hooks::Swarm, Bytes);
 

@@ -108,6 +108,12 @@ async fn fault(node: &Node) -> Option<String> {
     node.status().await.unwrap().store.fault
 }
 
+/// True if a node lists this header's block. One that has heard no peer cannot say that it is the root's latest.
+async fn has_header(node: &Node, header: swell_protocol::Header) -> bool {
+    let blocks = node.slot_blocks(header.slot).await.unwrap().unwrap().blocks;
+    blocks.iter().map(|it| (it.proposer, it.root)).eq([(header.proposer, header.id().root)])
+}
+
 /// Waits until all is read, and the node has a header of `root`.
 async fn wait_until_read(node: &Node, root: Root) {
     let has_header = async || match node.header(root).await {
@@ -763,7 +769,7 @@ async fn a_pin_hides_no_header_that_was_on_the_disk_before_it() {
         eventually(async || fault(&node).await.is_none()).await;
         // A get has the protocol told of all that has been read.
         node.get(Root::from_bytes([9; 32]), Duration::ZERO).await.ok();
-        assert_eq!(node.header(signed.id().root).await.unwrap(), Some(signed), "{is_read_late}");
+        assert!(has_header(&node, signed).await, "{is_read_late}");
     }
 }
 
@@ -1088,7 +1094,7 @@ async fn no_receipt_rests_on_a_proposers_header_that_could_not_be_synced() {
     store.save(&signed, swell_codec::Pieces::from_iter([])).unwrap();
     drop(store);
     let (holder, refusal) = start(&cluster, Some(("sync", ".custody")));
-    assert_eq!(holder.header(signed.id().root).await.unwrap(), Some(signed));
+    assert!(has_header(&holder, signed).await);
     let nodes = [holder, cluster.builder(1).slot(1).start().unwrap()];
     advance(&nodes, 1).await;
     ready(&nodes[1..]).await;
@@ -1122,6 +1128,8 @@ async fn a_header_is_not_called_missing_while_the_set_of_its_slot_is_unread() {
         let (node, refusal) = start(Some("20.epoch"), slot);
         assert!(node.header(root).await.expect_err("it says that there is none").is_transient());
         *refusal.lock().unwrap() = None;
+        // In slot 19 it would wait for the earlier set, which is down.
+        node.advance_slot(20).await.unwrap();
         eventually(async || node.header(root).await.is_ok_and(|it| it.expect("none").slot == 20))
             .await;
         node.shutdown().await;

@@ -278,6 +278,27 @@ impl Swarm {
         self.custody.header(now, self.members(), root)
     }
 
+    /// Fails with `Held` or `CatchingUp` if this node may lack a header that a quorum has, of slot `from` or later.
+    /// `now` must be the present, since the process may have been paused.
+    pub fn knows_headers(&self, now: Time, from: Slot) -> Result<(), Absence> {
+        self.custody.knows_headers(now, self.members(), from)
+    }
+
+    /// True if nobody can sign for a slot any more, and this node has read a quorum's lists since.
+    pub fn is_closed(&self, slot: Slot) -> bool {
+        self.custody.is_closed(self.now, self.members(), slot)
+    }
+
+    /// True if this node hears of blocks only from lists, and has read none since this time.
+    pub fn needs_check(&self, asked_at: Time) -> bool {
+        self.custody.needs_check(self.now, self.members(), asked_at)
+    }
+
+    /// True if the process has been paused, and the protocol has yet to notice.
+    pub fn is_paused(&self, now: Time) -> bool {
+        self.keeper().is_paused(now)
+    }
+
     /// What to tell a client that has waited for a block in vain, and may have named its slot.
     pub fn absence(&self, root: Root, slot: Option<Slot>, wait: Range<Time>) -> Absence {
         match self.custody.absence(self.members(), root, slot, wait) {

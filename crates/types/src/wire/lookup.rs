@@ -31,6 +31,8 @@ wire_enum! {
         9 => WantCertificate { root: Root, first: u32 },
         /// Consecutive receipts of a certificate.
         10 => Certificate { header: Box<Header>, first: u32, receipts: List<Receipt, RECEIPTS_PER_PAGE> },
+        /// The sender's live links in a large set, by their positions in the roster that has this fingerprint.
+        11 => Linked { set: u64, positions: List<u16, MAX_LINKED> },
         /// The first slots of the sender's validator sets that are over and still retained. Each is sent once on a link.
         12 => PastSets { first_slots: List<Slot, PAST_SETS_PER_MESSAGE> },
     }
@@ -43,6 +45,8 @@ pub const PAST_SETS_PER_MESSAGE: usize = 128;
 pub const MAX_LISTED_SETS: usize = 17;
 /// A [`Summary`] passes through this many followers at most.
 pub const MAX_PATH: usize = 64;
+/// This many links fit in one packet.
+pub const MAX_LINKED: usize = 512;
 /// This many receipts and a header fit in one packet.
 pub const RECEIPTS_PER_PAGE: usize = 8;
 

@@ -62,6 +62,8 @@ wire_enum! {
         3 => Unread,
         /// Nothing for now, but the sender is still giving the asker the records of its pins.
         4 => Soon,
+        /// Nothing: the list has ended, but the sender may itself lack blocks that a quorum has.
+        5 => Unsure,
     }
 }
 

@@ -42,6 +42,7 @@ fn lookups(header: Header, receipt: &Receipt) -> Vec<(&'static str, Control)> {
         ("Lookup::Poll", Lookup::Poll { nonce, is_urgent: true }),
         ("Lookup::Status", Lookup::Status { nonce: Some(nonce), state }),
         ("Lookup::Summary", Lookup::Summary { nonce: None, summary }),
+        ("Lookup::Linked", Lookup::Linked { set: 7, positions: List(vec![1, 300]) }),
         ("Lookup::PastSets", Lookup::PastSets { first_slots: List(vec![10, 300]) }),
         ("Lookup::PollVia", Lookup::PollVia { target: key, nonce }),
         ("Lookup::PollFor", Lookup::PollFor { asker: key, nonce }),

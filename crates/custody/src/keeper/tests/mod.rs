@@ -4,6 +4,7 @@ mod drains;
 mod events;
 mod expiry;
 mod faults;
+mod lists;
 mod model;
 mod pins;
 mod proposers;
@@ -134,7 +135,10 @@ fn an_emptied_node_among_many_needs_few_links() {
         peers.extend(net.linked(7));
     }
     assert!(!net.keeper(7).status().refilling && net.nodes[7].disk.roots.contains_key(&root));
-    assert!(peers.len() <= 80, "{} links", peers.len());
+    // Its lane-mates, one in sixteen, are linked in any case.
+    let lane = |node: usize| net.epoch.lanes().lane_of(PeerId(node as u32));
+    peers.retain(|&peer| lane(peer) != lane(7));
+    assert!(peers.len() <= 75, "{} links", peers.len());
 }
 
 #[test]

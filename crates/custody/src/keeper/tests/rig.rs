@@ -16,6 +16,7 @@ use crate::{Custody, DiskJob, DiskNews, Input, Keeper, Listing, Output, SupplyEr
 const TICK: Duration = Duration::from_millis(250);
 /// Each node keeps links to so many neighbours on either side. It must dial the others.
 const NEIGHBOURS: usize = 4;
+const HUBS: [usize; 2] = [31, 32];
 
 /// A root's claims, with the running time at which each was saved.
 type Claims = BTreeMap<ClaimKey, (Claim, Duration)>;
@@ -72,6 +73,8 @@ pub struct Net {
     pub slot: Slot,
     pub now: Time,
     pub tamper: Tamper,
+    /// A partition parts these nodes from the others.
+    pub far_side: Range<usize>,
     /// The set of all nodes.
     pub epoch: Arc<Epoch>,
     /// The sets that a node is given at its start.
@@ -110,6 +113,7 @@ impl Net {
             slot: 1,
             now: Time::ZERO,
             tamper: |_, ends, _| ends,
+            far_side: 0..0,
             sets: vec![epoch.clone()],
             epoch,
             configure,
@@ -318,21 +322,27 @@ impl Net {
     }
 
     fn is_neighbour(&self, one: usize, other: usize) -> bool {
-        one.abs_diff(other).min(self.nodes.len() - one.abs_diff(other)) <= NEIGHBOURS
+        // In a large set lane-mates link too. Two nodes that link to everybody stand for the contacts in other lanes.
+        let lane = |node| self.epoch.lanes().lane_of(peer(node));
+        let is_standing = HUBS.contains(&one) || HUBS.contains(&other) || lane(one) == lane(other);
+        (quorum::is_large(&self.epoch) && is_standing)
+            || one.abs_diff(other).min(self.nodes.len() - one.abs_diff(other)) <= NEIGHBOURS
     }
 
     pub fn is_reachable(&self, node: usize) -> bool {
         self.is_running(node) && !self.nodes[node].is_cut_off
     }
 
+    fn has_path(&self, one: usize, other: usize) -> bool {
+        self.is_reachable(one)
+            && self.is_reachable(other)
+            && self.far_side.contains(&one) == self.far_side.contains(&other)
+    }
+
     fn dial(&mut self, from: usize, to: usize, span: Duration) {
         let has_address = self.epoch.validator(peer(to)).unwrap().address.is_some();
         let is_linked = self.links.contains_key(&(from, to));
-        if from != to
-            && self.is_reachable(from)
-            && self.is_reachable(to)
-            && (has_address || is_linked)
-        {
+        if from != to && self.has_path(from, to) && (has_address || is_linked) {
             for (one, other) in [(from, to), (to, from)] {
                 let until = self.links.entry((one, other)).or_default();
                 *until = (self.now + span).max(*until);
@@ -343,7 +353,7 @@ impl Net {
 
     pub fn end_links(&mut self) {
         for ((one, other), until) in self.links.clone() {
-            if until < self.now || !self.is_reachable(one) || !self.is_reachable(other) {
+            if until < self.now || !self.has_path(one, other) {
                 self.links.remove(&(one, other));
                 if let Some(mail) = &mut self.nodes[one].delayed_mail {
                     mail.retain(|(from, _)| *from != other);

@@ -45,6 +45,7 @@ fn a_late_set_voids_no_header_while_the_peers_that_could_correct_it_are_away() {
         give_set(&mut net, &[0], 20, 0);
         give_set(&mut net, &[1], 10, 2);
         assert_eq!(slot_of_header(&net, 1, root), Err(Absence::CatchingUp), "{count}");
+        net.nodes[1].is_cut_off = false;
         give_set(&mut net, &[1], 20, 0);
         assert_eq!(slot_of_header(&net, 1, root), Ok(Some(21)), "{count}");
     }

@@ -160,10 +160,10 @@ fn a_node_with_a_full_disk_drains_after_an_outage() {
 
 #[test]
 fn a_drain_in_a_large_set_asks_as_many_validators_as_it_needs() {
-    let mut net = Net::new(160, 0, by_default);
+    let mut net = Net::new(160, 60, by_default);
     let root = published(&mut net, 0..160);
     net.run(5);
-    (1..106).for_each(|node| net.stop(node));
+    (40..89).for_each(|node| net.stop(node));
     net.input(0, Input::Drain(true));
     assert_eq!(net.keeper(0).to_hand_over(), [root]);
     assert!(net.run_until(30, |net| net.keeper(0).to_hand_over().is_empty()));
