@@ -26,7 +26,7 @@ pub struct Debt {
     /// The debt lasts while this slot is retained, and until this running time. Neither ever falls.
     pub slot: Slot,
     pub until: Time,
-    /// True while a pin of the root waits for its slot. The debt can then be neither offered nor ended.
+    /// True while a pin of the root waits for its slot. The debt cannot end then, and is offered with no slot.
     pub is_undated: bool,
     /// True if the node has only a part of the block, and nobody can rebuild it.
     is_waived: bool,
@@ -37,7 +37,7 @@ impl Debt {
     /// Lengthens the debt to cover a claim. Confirmations of a shorter term no longer count.
     fn cover(&mut self, now: Time, lease: &Lease) {
         let slot = lease.claim.slot();
-        if slot.is_none_or(|slot| slot > self.slot) || lease.owed_until > self.until.max(now) {
+        if slot > Some(self.slot) || lease.owed_until > self.until.max(now) {
             self.confirmers = IndexSet::EMPTY;
         }
         self.slot = self.slot.max(slot.unwrap_or(0));
@@ -87,9 +87,9 @@ impl Drain {
 
     /// What is left of a debt, once that is known.
     pub fn term(&self, now: Time, root: Root) -> Option<Term> {
-        let debt =
-            self.debts.get(&root).filter(|it| !it.is_undated && !self.added.contains(&root))?;
-        Some(Term { slot: Some(debt.slot), left_ms: (debt.until - now).as_millis() as u64 })
+        let debt = self.debts.get(&root).filter(|_| !self.added.contains(&root))?;
+        let slot = (!debt.is_undated).then_some(debt.slot);
+        Some(Term { slot, left_ms: (debt.until - now).as_millis() as u64 })
     }
 
     /// Gives new debts their terms. Of the others, it lets some follow their pins, which get their slots late, and
@@ -107,12 +107,15 @@ impl Drain {
         for &root in added.iter().chain(due.iter().filter(|root| !added.contains(root))) {
             let Some(debt) = self.debts.get_mut(&root) else { continue };
             let (entry, is_added) = (ledger.get(root), added.contains(&root));
-            debt.is_undated = false;
+            let was_undated = std::mem::take(&mut debt.is_undated);
             debt.is_waived &= entry.is_some_and(|entry| !entry.may_be_whole());
             for lease in entry.iter().flat_map(|entry| entry.latest()) {
                 if is_added || lease.claim.signed().is_none() {
                     debt.cover(now, lease);
                 }
+            }
+            if debt.is_undated && !was_undated {
+                debt.confirmers = IndexSet::EMPTY;
             }
             if entry.is_none() || have_ended(root, debt) {
                 self.debts.remove(&root);

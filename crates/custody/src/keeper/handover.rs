@@ -51,21 +51,26 @@ pub(super) struct Handover {
     counted_by: (Option<u64>, IndexSet),
     /// True if the round of lists cannot end, and the drain has nothing more to learn from it.
     skips_round: bool,
+    /// True once this process has ended a round.
+    has_listed: bool,
 }
 
 /// True if the set in force may be one that this node was not given.
 pub(super) fn may_lack_set(cx: &Cx) -> bool {
     cx.view.rosters.outvoted
         || !cx.members.has_set(cx.frontier())
+        || cx.members.is_in_unknown_set(cx.frontier())
         || cx.view.unknown_set_from.is_some_and(|first| first <= cx.frontier())
 }
 
-/// The fingerprint of the set in force, if this node is sure of it. The chain of a node that drains may have
-/// stopped, and its settings may be the next to change, so it need not have caught up.
+/// The fingerprint of the set in force, if this node is sure of it. Each confirmer vouches for its own set, so only a
+/// peer that names another makes a quorum necessary. The chain of a node that drains may have stopped, and its
+/// settings may be the next to change, so it need not have caught up.
 fn sure_set(cx: &Cx) -> Option<u64> {
     let view = &cx.view;
     let is_excused = view.is_behind(cx.members) || view.rosters.outvoted_on_settings;
-    (!may_lack_set(cx) && (view.is_sure_of_set(cx.members) || (is_excused && !view.is_partitioned)))
+    let is_upheld = view.is_sure_of_set(cx.members) || (is_excused && !view.is_partitioned);
+    (!may_lack_set(cx) && (view.rosters.differing == 0 || is_upheld))
         .then(|| cx.quorum.epoch().fingerprint())
 }
 
@@ -100,8 +105,8 @@ impl Keeper {
 
     fn switch_drain(&mut self, cx: &mut Cx, is_draining: bool) {
         self.drain = Drain::new(cx.now, is_draining.then(|| cx.rng.random()));
-        let flag = self.handover.flag;
-        self.handover = Handover { flag, settled_at: cx.now, ..Handover::default() };
+        let Handover { flag, has_listed, .. } = self.handover;
+        self.handover = Handover { flag, has_listed, settled_at: cx.now, ..Handover::default() };
         let confirmed = self.ledger.entries().filter(|entry| !entry.is_bare());
         confirmed.for_each(|entry| self.drain.add(cx.now, entry.commitment.root()));
     }
@@ -127,11 +132,15 @@ impl Keeper {
     /// True while all that this node has confirmed is freshly confirmed elsewhere, or has expired. The disk may be
     /// an old copy, so only the peers' lists show all that this key has confirmed.
     pub fn is_safe_to_wipe(&self) -> bool {
+        self.is_drained() && (self.repairing.round != Round::Listing || self.handover.skips_round)
+    }
+
+    /// True while that holds of all that this disk shows.
+    pub fn is_drained(&self) -> bool {
         self.drain.is_on()
             && self.handover.flag == Flag::Synced
             && self.drain.open().next().is_none()
             && !self.is_unread()
-            && (self.repairing.round != Round::Listing || self.handover.skips_round)
     }
 
     /// Stops waiting for the parts of blocks that repair has sought in vain, and that have been `lost` since a time.
@@ -167,6 +176,7 @@ impl Keeper {
         state.skips_round = !cx.is_follower()
             && (cx.view.has_left
                 || cx.members.me().is_none()
+                || (state.has_listed && cx.view.is_partitioned)
                 || (cx.view.is_behind(cx.members) && self.repairing.has_lists(cx, Time::ZERO)));
         let silent = self.drain.confirmers().filter(|&peer| !cx.is_live(peer));
         let counted_by = (sure_set(cx), silent.map(|peer| peer.0).collect());
@@ -188,6 +198,7 @@ impl Keeper {
     }
 
     pub(super) fn tick_drain(&mut self, cx: &mut Cx) {
+        self.handover.has_listed |= self.repairing.round != Round::Listing;
         if self.handover.flag == Flag::Failed {
             self.write_flag(cx);
         }
@@ -267,7 +278,7 @@ impl Keeper {
         }
         for &(root, kept) in blocks {
             let Some(owed) = self.drain.term(cx.now, root) else { continue };
-            let last_slot = owed.slot.map(|slot| last_slot_kept(cx, slot));
+            let last_slot = Some(last_slot_kept(cx, owed.slot.unwrap_or(0)));
             if kept.slot >= last_slot && kept.left_ms >= owed.left_ms {
                 self.drain.on_confirmed(root, peer, |peers| self.handover.suffice(cx, peers));
             } else {

@@ -233,7 +233,8 @@ impl Keeper {
     }
 
     /// Signs for those of these blocks that the disk still has. Retentions may differ, so each signed term has the
-    /// last slot in which this node keeps the block, and no more time than it promises.
+    /// last slot in which this node keeps the block, and no more time than it promises. An offer with no slot
+    /// counts from slot 0 there.
     pub(super) fn confirm(
         &mut self,
         cx: &mut Cx,
@@ -244,7 +245,7 @@ impl Keeper {
         let Some(key) = validator_key(cx, peer) else { return };
         blocks.retain(|&block| self.can_confirm(cx, peer, block));
         for (_, term) in &mut blocks {
-            term.slot = term.slot.map(|slot| last_slot_kept(cx, slot));
+            term.slot = Some(last_slot_kept(cx, term.slot.unwrap_or(0)));
             term.left_ms = term.left_ms.min(self.ledger.retention.promised().as_millis() as u64);
         }
         if !blocks.is_empty() {

@@ -194,3 +194,28 @@ fn one_key_cannot_keep_a_block_for_ever_by_offering_it() {
     }
     assert!(!net.hold([0], root));
 }
+
+#[test]
+fn a_third_of_the_stake_takes_over_a_pin_that_no_quorum_can_give_a_slot() {
+    let mut net = Net::new(5, 0, only_slots_count);
+    (3..5).for_each(|node| net.stop(node));
+    net.run(20);
+    let root = supplied(&mut net, [0]);
+    assert!(drains(&mut net, 0));
+    net.wipe(0);
+    (3..5).for_each(|node| net.start(node));
+    net.run(10);
+    net.advance(99);
+    net.run(700);
+    assert!(net.hold([1], root) && net.hold([2], root));
+}
+
+#[test]
+fn a_set_that_is_announced_early_holds_up_no_drain() {
+    let mut net = Net::new(7, 0, only_slots_count);
+    net.replace_sets(&[(0, 0..4), (10_000, 3..7)], false);
+    (4..7).for_each(|node| net.stop(node));
+    net.run(10);
+    let root = supplied(&mut net, [1]);
+    assert!(drains(&mut net, 1) && net.hold([0, 2, 3], root));
+}
