@@ -49,16 +49,14 @@ impl Keeper {
         let (now, owner) = (cx.now, validator_key(cx, peer));
         let pages = usize::from(if cx.links.is_capped { 1 } else { pages.clamp(1, MAX_PAGES) });
         let per_page = if topic == Topic::Blocks { HEADERS_PER_PAGE } else { ROOTS_PER_MESSAGE };
+        let empty = Digests::default();
         let list = match topic {
             // This node has no chunks from a set that it is not in, but it fetches those blocks for a follower.
             Topic::Blocks if links::is_follower(peer) && is_outside_a_set(cx) => {
                 self.ledger.list(Blocks::Known)
             }
             Topic::Blocks => self.ledger.list(Blocks::Served),
-            Topic::Pins => self.repairing.served_pins.entry(peer).or_insert_with(|| {
-                let places = owner.map(|it| self.records.list(now, it, &self.ledger.retention));
-                Digests::new(places.unwrap_or_default())
-            }),
+            Topic::Pins => owner.and_then(|owner| self.records.list(owner)).unwrap_or(&empty),
         };
         let differing = list.differing(id, ranges);
         let found = Vec::from_iter(differing.take(pages * per_page + 1));
@@ -81,6 +79,7 @@ impl Keeper {
                 _ if number + 1 < count => Sequel::Page,
                 _ if found.len() > pages * per_page => Sequel::More,
                 _ if self.is_unread() && topic == Topic::Blocks => Sequel::Unread,
+                _ if self.records.is_unread && topic == Topic::Pins => Sequel::Unread,
                 // An emptied keeper is not ready until it has this node's records, since this disk may go next.
                 _ if self.outbox.is_catching_up(peer) && topic == Topic::Blocks => Sequel::Soon,
                 _ if topic == Topic::Blocks => self.end_of_list(cx, peer),
@@ -130,8 +129,11 @@ impl Keeper {
                 self.repairing.blocks.on_page(cx.now, peer, &places, sequel);
             }
             Items::Pins { records } => {
+                if let Some(nth) = records.0.iter().position(|it| !self.on_own_record(cx, peer, it))
+                {
+                    return self.repairing.pins.pause(cx.now, peer, &places[..nth]);
+                }
                 self.repairing.pins.on_page(cx.now, peer, &places, sequel);
-                records.0.iter().for_each(|record| self.on_own_record(cx, peer, record));
             }
         }
         if matches!(sequel, Sequel::End | Sequel::Unsure) {

@@ -21,7 +21,6 @@ use self::knowledge::Knowledge;
 use super::Keeper;
 use super::expiry::is_slot_guessed;
 use crate::cx::{Cx, LINGER};
-use crate::ledger::Digests;
 use crate::pins;
 use crate::repair::{Candidate, Fate, Passes};
 
@@ -75,8 +74,6 @@ pub(super) struct Repairing {
 
     /// From this slot on the node has been running and in step, so it owes each block a verdict event.
     pub first_attended_slot: Slot,
-    /// This tick's snapshot of the list of each peer's pins.
-    pub served_pins: BTreeMap<PeerId, Digests>,
     /// When a peer last answered a comparison.
     pub answered_at: Option<Time>,
     /// The keepers of the latest sets, and every other peer that a round asks.
@@ -315,7 +312,6 @@ impl Keeper {
         let elapsed = now - std::mem::replace(&mut state.ticked_at, now);
         state.live_links = live_links;
         state.knowledge.on_tick(now, elapsed);
-        state.served_pins.clear();
         state.blocks.on_tick();
         let is_away = now - state.linked_at >= PAUSE;
         if live_links > 0 || quorum::is_own(cx.members) {

@@ -281,6 +281,7 @@ impl Keeper {
         if cx.is_follower() {
             return;
         }
+        self.records.relist(cx.now, &self.ledger.retention);
         let rewrite = self.records.compact(cx.now, &self.ledger.retention, cx.members);
         cx.outputs.extend(rewrite.map(Output::Disk));
         self.outbox.audit(cx.now);
@@ -316,10 +317,12 @@ impl Keeper {
         records: &[PinRecord],
     ) {
         let Some(owner) = validator_key(cx, peer) else { return };
+        let owners = cx.quorum.candidates().len();
+        if !records.is_empty() && !self.records.has_room(owner, owners, self.ledger.claim_count()) {
+            return;
+        }
         let records = Vec::from_iter(records.iter().map(|&record| (owner, record)));
         self.keep_records(cx, &records);
-        // A record's place depends on its slot. Sent from its old place, it would make the owner skip the rest of the list.
-        self.repairing.served_pins.remove(&peer);
         if !records.is_empty() {
             cx.disk(DiskJob::Pins { records, is_all: false });
         }
@@ -335,8 +338,9 @@ impl Keeper {
     }
 
     /// A keeper has returned the record of one of this key's pins. The pin is restored if the ledger lacks it.
-    pub(super) fn on_own_record(&mut self, cx: &mut Cx, peer: PeerId, record: &PinRecord) {
-        let Some(keeper) = validator_key(cx, peer) else { return };
+    /// Returns false if there is no room for it now.
+    pub(super) fn on_own_record(&mut self, cx: &mut Cx, peer: PeerId, record: &PinRecord) -> bool {
+        let Some(keeper) = validator_key(cx, peer) else { return true };
         let (root, term) = (record.commitment.root(), record.term);
         let own_slots = self.ledger.get(root).into_iter().flat_map(|entry| {
             PINS.into_iter().filter_map(|key| Some(entry.lease(key)?.claim.slot()))
@@ -348,16 +352,26 @@ impl Keeper {
         let is_over = is_expired
             && (term.left_ms == 0 || self.ledger.tombstones.covers(root, end(term.slot)));
         if is_covered || is_over || !pins::is_own(cx.config, record) {
-            return;
+            return true;
         }
-        // Only a slot that is still retained proves that the keeper is not replaying an old record.
-        let is_proven = term.slot.is_some() && !is_expired;
-        if is_proven || self.take_on_trust(cx, keeper, root, weight(cx, record.commitment)) {
+        // A keeper may replay an old record. Only a slot that has not had its time shows that this is none.
+        let is_retained = term.slot.is_some() && !is_expired;
+        let is_young = term.slot.is_some_and(|slot| slot >= cx.view.aged);
+        if !is_retained && !self.on_trust.returns.is_new(keeper, record) {
+            return true;
+        }
+        let has_room = is_retained
+            || is_young
+            || self.take_on_trust(cx, keeper, root, weight(cx, record.commitment));
+        if has_room {
             self.adopt(cx, record.commitment, keeper, term);
-            self.repairing.pins.on_learnt(cx.now);
-            self.jobs.wait_for(root);
             self.drain.add(cx.now, root);
+            if is_retained || self.on_trust.returns.add(cx.now, keeper, record) {
+                self.repairing.pins.on_learnt(cx.now);
+                self.jobs.wait_for(root);
+            }
         }
+        has_room
     }
 
     /// Takes over a promise, without shortening one that was taken over before.

@@ -5,6 +5,7 @@
 
 mod outbox;
 mod records;
+mod returns;
 mod trust;
 
 pub use outbox::{Outbox, Reach};

@@ -5,14 +5,16 @@
 //!
 //! A pin is *recorded* once most of the current set's keepers have acknowledged it, since an emptied node
 //! reads half of them. A small set links to every keeper that is up, so there all live keepers are enough too.
+//! Keepers may be down or have full disks for good. So after a time readiness makes do with fewer, but never with none.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use swell_codec::Root;
+use swell_types::quorum::{self, Weight};
 use swell_types::wire::List;
 use swell_types::wire::repair::{ROOTS_PER_MESSAGE, Repair};
-use swell_types::{PeerId, PinRecord, Time, quorum};
+use swell_types::{PeerId, PinRecord, Time};
 
 use crate::Output;
 use crate::cx::Cx;
@@ -20,7 +22,8 @@ use crate::cx::Cx;
 const SEND_AGAIN: Duration = Duration::from_secs(2);
 const REWIND_EVERY: Duration = Duration::from_secs(30);
 const AUDIT_EVERY: Duration = Duration::from_secs(5);
-/// Supplies stop waiting for live keepers that have recorded nothing for this long, and readiness after twice that.
+/// Supplies stop waiting for live keepers that have recorded nothing for this long. After twice that,
+/// readiness makes do with [fewer keepers](Outbox::have_several).
 const PATIENCE: Duration = Duration::from_secs(5);
 /// The number of keepers that get a record whose reach is [`Reach::Few`].
 const FEW_KEEPERS: usize = 4;
@@ -37,6 +40,10 @@ pub enum Reach {
 #[derive(Clone, Debug)]
 struct Cursor {
     peer: PeerId,
+    /// A new session makes the keeper count from 0 again.
+    session: u32,
+    /// True if the keeper's numbers have passed records that only the first few keepers got.
+    has_skipped: bool,
     sent: u64,
     acknowledged: u64,
     /// When to go back to the acknowledged number, and ask where the keeper stands.
@@ -64,7 +71,7 @@ pub struct Outbox {
     /// When the wait for the next pin to be recorded began.
     waiting_since: Time,
     /// The roots whose supplies wait for their answers, each with the end of its wait if it has few keepers.
-    supplies: BTreeMap<Root, Time>,
+    supplies: BTreeMap<Root, Option<Time>>,
     /// A supply with few keepers that was answered before any had it: the last in an outage, or else the first.
     answered_early: Option<Root>,
     /// True while readiness waits for the keepers.
@@ -84,6 +91,8 @@ impl Outbox {
             let known = self.keepers.iter().find(|cursor| cursor.peer == peer).cloned();
             known.unwrap_or(Cursor {
                 peer,
+                session: self.session.wrapping_add(self.audits as u32),
+                has_skipped: false,
                 sent: 0,
                 acknowledged: 0,
                 retry_at: None,
@@ -134,9 +143,9 @@ impl Outbox {
     }
 
     /// Has [`settle`](Self::settle) answer a supply. With few keepers, it waits only for this node's own block,
-    /// which may not have left..
+    /// which may not have left.
     pub fn hold_supply(&mut self, now: Time, root: Root, is_own_block: bool) {
-        self.supplies.insert(root, if is_own_block { now + PATIENCE } else { now });
+        self.supplies.insert(root, is_own_block.then(|| now + PATIENCE));
     }
 
     /// Has readiness wait until the pins are recorded.
@@ -174,12 +183,14 @@ impl Outbox {
         }
         let waited = cx.now - self.waiting_since;
         self.answered_early.take_if(|root| !is_unrecorded(*root));
+        let mut to_widen = Vec::new();
         self.supplies.retain(|&root, &mut until| {
             let has_hope =
-                !is_cut_off && if has_few(root) { cx.now < until } else { waited < PATIENCE };
+                !is_cut_off && if has_few(root) { Some(cx.now) < until } else { waited < PATIENCE };
             match is_unrecorded(root) {
                 true if has_hope => return true,
                 true if !has_few(root) => self.is_awaited = true,
+                true if until.is_some() => to_widen.push(root),
                 true if is_cut_off || self.answered_early.is_none() => {
                     self.answered_early = Some(root)
                 }
@@ -188,12 +199,25 @@ impl Outbox {
             cx.outputs.push_back(Output::Recorded(root));
             false
         });
+        self.is_awaited |= !to_widen.is_empty();
+        to_widen.into_iter().for_each(|root| self.push(cx.now, root, Reach::All));
         let is_worth_waiting = match is_cut_off {
-            true => !current.is_empty() && !quorum::is_own(cx.members),
-            false => self.is_awaited && waited < 2 * PATIENCE,
+            true => self.current > 0 && !quorum::is_own(cx.members),
+            false => self.is_awaited && (waited < 2 * PATIENCE || !self.have_several(cx)),
         };
         self.is_awaited =
             is_worth_waiting && (self.answered_early.is_some() || self.has_unrecorded());
+    }
+
+    /// True if the keepers that have every answered supply's record are over a third of all, or form a quorum with
+    /// this node.
+    fn have_several(&self, cx: &Cx) -> bool {
+        let answered = self.log_for_all.iter().rfind(|(_, root)| !self.supplies.contains_key(root));
+        let Some((&last, _)) = answered else { return true };
+        let have = self.keepers[..self.current].iter().filter(|it| it.acknowledged >= last);
+        let peers = have.map(|cursor| cursor.peer);
+        Weight::by_count(peers.clone().count(), self.current).includes_honest()
+            || cx.complete_quorum(cx.members.current_epoch(), peers)
     }
 
     pub fn contains(&self, root: Root) -> bool {
@@ -216,10 +240,17 @@ impl Outbox {
     }
 
     /// Doubts the next keeper in turn, if it is time. One with no link can lose its disk unnoticed.
+    /// Also begins again with one keeper that a new set has moved among the first few.
     pub fn audit(&mut self, now: Time) {
         if now >= self.audit_at && !self.keepers.is_empty() {
             (self.audit_at, self.audits) = (now + AUDIT_EVERY, self.audits.wrapping_add(1));
             self.doubt(now, self.keepers[self.audits % self.keepers.len()].peer);
+            if let Some(cursor) =
+                self.keepers.iter_mut().take(FEW_KEEPERS).find(|it| it.has_skipped)
+            {
+                cursor.session = self.session.wrapping_add(self.audits as u32);
+                (cursor.has_skipped, cursor.sent, cursor.acknowledged) = (false, 0, 0);
+            }
         }
     }
 
@@ -231,7 +262,7 @@ impl Outbox {
 
     pub fn on_kept(&mut self, now: Time, peer: PeerId, session: u32, upto: u64) {
         let cursor = self.keepers.iter_mut().find(|cursor| cursor.peer == peer);
-        let Some(cursor) = cursor.filter(|_| session == self.session) else { return };
+        let Some(cursor) = cursor.filter(|it| session == it.session) else { return };
         let upto = upto.min(self.last);
         if upto < cursor.acknowledged {
             if now < cursor.rewind_at {
@@ -267,11 +298,12 @@ impl Outbox {
             let due = Vec::from_iter(log.range(after + 1..).take(ROOTS_PER_MESSAGE));
             let upto = due.last().map_or(after, |(number, _)| **number);
             let records = List(due.iter().filter_map(|(_, root)| record_of(**root)).collect());
-            let message = Repair::Pins { session: self.session, after, upto, records };
+            let message = Repair::Pins { session: cursor.session, after, upto, records };
             if (due.is_empty() && !is_retry) || !cx.request(peer, message) {
                 return;
             }
             cursor.sent = upto;
+            cursor.has_skipped |= !due.is_empty() && log.len() < self.log.len();
             cursor.retry_at = cursor.retry_at.filter(|_| !is_retry).or(Some(cx.now + SEND_AGAIN));
         }
     }

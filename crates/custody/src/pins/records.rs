@@ -7,14 +7,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use swell_codec::Root;
-use swell_types::{BlockId, Membership, PinRecord, PublicKey, Slot, Term, Time};
+use swell_types::{Membership, PinRecord, PublicKey, Slot, Term, Time};
 
 use super::place;
 use crate::DiskJob;
-use crate::ledger::Retention;
+use crate::ledger::{Digests, Retention, in_turn};
 
-/// With so many records in all, the owner that has the most loses its oldest.
+/// With so many records in all, an owner gets room only for its [share](Records::has_room).
 const MAX_RECORDS: usize = 1 << 17;
+/// So many records are checked in each tick, in turn, for whether they are still in force.
+const CHECKS_PER_TICK: usize = 2048;
 /// The log is replaced this often in a retention, which brings the times in it up to date.
 const REWRITES_PER_RETENTION: u32 = 16;
 
@@ -27,6 +29,10 @@ struct Kept {
 }
 
 impl Kept {
+    fn is_in_force(&self, now: Time, retention: &Retention) -> bool {
+        retention.is_owed(now, Some(self.slot), self.owed_until)
+    }
+
     fn at(&self, now: Time) -> PinRecord {
         let left_ms = (self.owed_until - now).as_millis() as u64;
         PinRecord { term: Term { left_ms, ..self.record.term }, ..self.record }
@@ -36,6 +42,9 @@ impl Kept {
 #[derive(Clone, Debug, Default)]
 struct Owner {
     records: BTreeMap<Root, Kept>,
+    /// The places of the records that are in force.
+    list: Digests,
+    last_checked: Option<Root>,
     /// The owner's session, and the number up to which all of its records have come.
     received: (u32, u64),
 }
@@ -48,6 +57,8 @@ pub struct Records {
     rewrite_at: Option<Time>,
     /// The records that were appended since the log was last replaced.
     appended: usize,
+    /// True while the disk may have records that could not be read.
+    pub is_unread: bool,
 }
 
 impl Records {
@@ -65,7 +76,7 @@ impl Records {
         };
         let new =
             Kept { record, slot: record.term.slot.unwrap_or(reached), owed_until: now + left };
-        let records = &mut self.owners.entry(owner).or_default().records;
+        let Owner { records, list, .. } = self.owners.entry(owner).or_default();
         let kept = records.entry(record.commitment.root()).or_insert_with(|| {
             self.count += 1;
             new.clone()
@@ -73,26 +84,20 @@ impl Records {
         kept.owed_until = kept.owed_until.max(new.owed_until);
         // An owner that runs on an old backup must not shorten its later pin.
         if kept.record.term.slot.zip(record.term.slot).is_none_or(|(old, new)| old <= new) {
+            list.set(place(&kept.record), false);
             (kept.record, kept.slot) = (record, new.slot);
         }
+        list.set(place(&kept.record), kept.is_in_force(now, retention));
         self.latest_slot = self.latest_slot.max(new.slot);
         self.appended += 1;
         self.rewrite_by(now + retention.kept() / REWRITES_PER_RETENTION);
-        if self.count > MAX_RECORDS {
-            self.evict();
-        }
     }
 
-    /// Drops the oldest eighth of the records of the owner that has the most.
-    fn evict(&mut self) {
-        let owners = self.owners.values_mut();
-        let Some(owner) = owners.max_by_key(|owner| owner.records.len()) else { return };
-        let mut by_age = Vec::from_iter(owner.records.iter().map(|(&root, it)| (it.slot, root)));
-        by_age.sort_unstable();
-        for (_, root) in &by_age[..by_age.len().div_ceil(8)] {
-            owner.records.remove(root);
-            self.count -= 1;
-        }
+    /// True if an owner may add records. None is ever dropped for room, since its owner relies on it. The share of
+    /// each of so many `owners` grows with this node's own `claims`, since a chain may supply every block.
+    pub fn has_room(&self, owner: PublicKey, owners: usize, claims: usize) -> bool {
+        let own = self.owners.get(&owner).map_or(0, |owner| owner.records.len());
+        self.count < MAX_RECORDS || own < MAX_RECORDS / owners.max(1) + claims
     }
 
     /// Notes that the owner's numbers from `after` to `upto` have come, and gives the number to acknowledge.
@@ -104,10 +109,19 @@ impl Records {
     }
 
     /// The places of an owner's records that are still in force.
-    pub fn list(&self, now: Time, owner: PublicKey, retention: &Retention) -> Vec<BlockId> {
-        let all = self.owners.get(&owner).into_iter().flat_map(|owner| owner.records.values());
-        let owed = all.filter(|kept| retention.is_owed(now, Some(kept.slot), kept.owed_until));
-        owed.map(|kept| place(&kept.record)).collect()
+    pub fn list(&self, owner: PublicKey) -> Option<&Digests> {
+        Some(&self.owners.get(&owner)?.list)
+    }
+
+    /// Brings a part of each owner's list up to date.
+    pub fn relist(&mut self, now: Time, retention: &Retention) {
+        let ticks = self.count.div_ceil(CHECKS_PER_TICK).max(1);
+        for Owner { records, list, last_checked, .. } in self.owners.values_mut() {
+            for root in in_turn(records, *last_checked).take(records.len().div_ceil(ticks)) {
+                *last_checked = Some(root);
+                list.set(place(&records[&root].record), records[&root].is_in_force(now, retention));
+            }
+        }
     }
 
     pub fn get(&self, now: Time, owner: PublicKey, root: Root) -> Option<PinRecord> {
@@ -150,7 +164,9 @@ impl Records {
         };
         let mut records = Vec::new();
         self.owners.retain(|&key, owner| {
-            owner.records.retain(|_, kept| !has_ended(kept));
+            for (_, kept) in owner.records.extract_if(.., |_, kept| has_ended(kept)) {
+                owner.list.set(place(&kept.record), false);
+            }
             records.extend(owner.records.values().map(|kept| (key, kept.at(now))));
             // Without its numbers, an owner's next record would look like a gap.
             !owner.records.is_empty() || members.find(&key).is_some()

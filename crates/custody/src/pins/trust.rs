@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use swell_codec::Root;
 use swell_types::{PublicKey, Slot, Time};
 
+use super::returns::Returns;
+
 #[derive(Clone, Debug, Default)]
 struct Room {
     /// Each root, with the bytes that it counts for, and the time and slot at which it first took room.
@@ -15,6 +17,7 @@ struct Room {
 #[derive(Clone, Debug, Default)]
 pub struct OnTrust {
     rooms: BTreeMap<PublicKey, Room>,
+    pub returns: Returns,
 }
 
 impl OnTrust {

@@ -1,5 +1,7 @@
 //! A node that is ready after a wipe has every pin that it had confirmed, if another holder is up.
 
+mod records;
+
 use std::time::Duration;
 
 use swell_types::wire::Control;

@@ -583,7 +583,11 @@ impl Net {
             }
             DiskJob::Reached(slot) => return disk.reached = slot,
             DiskJob::Pins { records, is_all: true } => return disk.pins = records,
-            DiskJob::Pins { records, .. } => return disk.pins.extend(records),
+            DiskJob::Pins { .. } if disk.is_full => DiskNews::PinsSaved(Err(DiskError)),
+            DiskJob::Pins { records, .. } => {
+                disk.pins.extend(records);
+                DiskNews::PinsSaved(Ok(()))
+            }
             _ => return,
         };
         self.disk_says(node, news);

@@ -1,0 +1,96 @@
+//! No timeout, full table, partial pin or liar decides whether a node with pins is ready.
+
+use swell_types::wire::repair::{Items, Repair, Sequel};
+use swell_types::wire::{Control, List};
+
+use super::*;
+
+fn is_ready(net: &Net, node: usize) -> bool {
+    !net.keeper(node).status().refilling
+}
+
+#[test]
+fn a_node_with_a_part_of_a_supplied_block_waits_for_the_rest() {
+    for does_restart in [true, false] {
+        let mut net = Net::new(4, 0, by_default);
+        let root = supplied(&mut net, [0, 1]);
+        net.run(10);
+        net.nodes[1].withholds = true;
+        let chunks = &mut net.nodes[0].disk.roots.get_mut(&root).unwrap().0;
+        chunks.remove(0);
+        if does_restart {
+            net.restart(0);
+        } else {
+            net.input(
+                0,
+                crate::Input::Disk(crate::DiskNews::Lost(root, (0..1).into(), Vec::new())),
+            );
+        }
+        assert!(!net.run_until(10, |net| is_ready(net, 0)), "{does_restart}");
+        net.nodes[1].withholds = false;
+        net.wait_until_ready(0);
+        assert!(net.hold([0], root));
+    }
+}
+
+#[test]
+fn a_wiped_node_on_a_fast_chain_gets_all_its_pins_back() {
+    let mut net = Net::new(2, 0, |config| config.max_block_bytes = 100);
+    for _ in 0..1300 {
+        let root = published(&mut net, 0..2);
+        net.supply(0, root).unwrap();
+        net.advance(1);
+        net.tick();
+    }
+    let root = supplied(&mut net, [0, 1]);
+    net.run(10);
+    net.advance(200);
+    net.wipe(0);
+    net.wait_until_ready(0);
+    assert!(net.hold([0], root));
+}
+
+#[test]
+fn one_full_disk_among_three_keeps_no_other_node_unready() {
+    let mut net = Net::new(3, 0, by_default);
+    net.nodes[2].disk.is_full = true;
+    supplied(&mut net, [0]);
+    net.run(11);
+    assert!(is_ready(&net, 0));
+}
+
+#[test]
+fn a_keeper_that_replays_a_record_keeps_no_node_unready() {
+    let mut net = Net::new(4, 0, by_default);
+    supplied(&mut net, [0]);
+    net.run(10);
+    net.tamper = |net, ends, message| {
+        if let Control::Repair {
+            message: Repair::Page { items: Items::Pins { records }, sequel, .. },
+        } = message
+            && ends == (3, 0)
+        {
+            (*records, *sequel) = (List(vec![net.nodes[3].disk.pins[0].1]), Sequel::Unread);
+        }
+        ends
+    };
+    net.restart(0);
+    assert!(net.run_until(20, |net| is_ready(net, 0)));
+}
+
+#[test]
+fn keepers_that_move_to_the_front_get_the_records_that_only_a_few_keep() {
+    let mut net = Net::new(16, 0, by_default);
+    net.replace_sets(&[(0, 0..16), (10, 0..15)], false);
+    let root = published(&mut net, 0..16);
+    net.supply(0, root).unwrap();
+    net.run(10);
+    supplied(&mut net, [0]);
+    net.run(10);
+    net.advance(20);
+    net.run(30);
+    for keeper in &crate::pins::keepers(&net.sets[1], net.config(0).key.public())[..4] {
+        let kept = &net.nodes[keeper.index()].disk.pins;
+        assert!(kept.iter().any(|it| it.1.commitment.root() == root), "{keeper:?}");
+    }
+}
