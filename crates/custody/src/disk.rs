@@ -60,6 +60,8 @@ pub enum DiskNews {
     Tombstones(Vec<Root>),
     /// The last [`DiskJob::Reached`] of an earlier process.
     Reached(Slot),
+    /// An earlier process has deleted the published blocks of the slots before this one.
+    DeletedBefore(Slot),
     /// The records that [`DiskJob::Pins`] has left in the directory, oldest first.
     Pins(Vec<(PublicKey, PinRecord)>),
     /// The outcome of a [`DiskJob::Pins`] that appends.

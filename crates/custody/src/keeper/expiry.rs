@@ -52,6 +52,8 @@ pub(super) struct Expiry {
     pub in_step_from: Option<Slot>,
     /// Every slot after this one has begun while this process ran.
     seen_after: Option<Slot>,
+    /// Earlier slots had expired for an earlier process, whose retention may have been shorter.
+    pub deleted_before: Slot,
     scan: Scan,
     unread: Unread,
     swept_at: Time,
@@ -204,12 +206,13 @@ impl Keeper {
 
     fn keep_sets(&mut self, cx: &mut Cx) {
         let (now, calendar, retention) = (cx.now, cx.members.calendar(), &self.ledger.retention);
-        let expired = || self.ledger.in_slots(0..retention.oldest()).map(|(_, lease)| lease);
+        // A claim keeps its own set, so the others need not wait for peers to confirm the slot.
+        let oldest = calendar.oldest(retention.slot());
+        let expired = || self.ledger.in_slots(0..oldest).map(|(_, lease)| lease);
         let saved = || expired().filter(|it| it.on_disk != OnDisk::Absent);
         let is_needed =
             || self.is_refilling() || self.requests.values().any(|it| now - it.since >= LONG_WAIT);
-        let mut held =
-            saved().find_map(|it| Some(it.claim.signed()?.slot)).unwrap_or(retention.oldest());
+        let mut held = saved().find_map(|it| Some(it.claim.signed()?.slot)).unwrap_or(oldest);
         let mut outrun = None;
         if cx.config.slots_follow_clock {
             // A clock that has leapt may be put right, so its slots count only once they have stood.
@@ -227,7 +230,7 @@ impl Keeper {
             let is_held = |block: &BlockId| !self.servable(block.root).is_empty();
             let lists = [self.ledger.list(Blocks::Served), self.ledger.pins()];
             let owed = lists.into_iter().filter_map(|list| Some(list.items(0).find(is_held)?.slot));
-            let outlived = owed.filter(|&slot| slot < retention.oldest());
+            let outlived = owed.filter(|&slot| slot < oldest);
             outrun = Some(outlived.fold(first, Slot::min).max(floor));
         }
         let held = held.min(outrun.unwrap_or(held));

@@ -141,6 +141,9 @@ impl Keeper {
         let elapsed = Duration::from_micros((header.proposer != cx.members.key()).into());
         self.report_known_verdict(cx, root, Timing { verdict: elapsed, ..Timing::default() });
         self.review(cx, root);
+        if let [first] = rivals[..] {
+            self.review(cx, first.commitment.root());
+        }
     }
 
     /// Raises the events that a root's headers lack, if it has a verdict that this node can still give.
@@ -223,10 +226,15 @@ impl Keeper {
             self.accept(cx, header);
         }
         let entry = self.ledger.get(root).filter(|entry| !self.ledger.is_hidden(entry))?;
-        let answer = self.saving.given_verdict(root)?.into();
-        self.claim_for_client(cx, entry.commitment);
-        self.review(cx, root);
-        Some(answer)
+        let answer = self.saving.given_verdict(root).map(Answer::from);
+        // The live path may have given the verdict from memory before the slot was named.
+        if answer.is_some()
+            || (slot.is_some() && entry.is_valid.is_some() && entry.held().len() >= entry.k())
+        {
+            self.claim_for_client(cx, entry.commitment);
+            self.review(cx, root);
+        }
+        answer
     }
 
     pub(crate) fn on_request_ended(&mut self, root: Root) {

@@ -233,6 +233,7 @@ impl Keeper {
             }
             DiskNews::PinsSaved(_) | DiskNews::PinsUnread(_) => {}
             DiskNews::Promised(root, claims) => self.ledger.on_promised(cx.now, root, claims),
+            DiskNews::DeletedBefore(slot) => self.expiry.deleted_before = slot,
             DiskNews::Looked => self.on_looked(cx),
         }
     }

@@ -153,7 +153,11 @@ impl Keeper {
         if chunks.is_empty() {
             buffer.remove(root);
         }
-        let has_claims = entry.has_unsaved_claims() && !entry.held().is_empty();
+        // An equivocator's header is worth saving even with no chunk.
+        let has_rival =
+            |it: &swell_types::Header| self.ledger.headers_of(it.slot, it.proposer).len() > 1;
+        let is_evidence = || entry.latest().filter_map(|it| it.claim.header()).any(has_rival);
+        let has_claims = entry.has_unsaved_claims() && (!entry.held().is_empty() || is_evidence());
         if (chunks.is_empty() && !has_claims) || failed.contains(&root) {
             return;
         }

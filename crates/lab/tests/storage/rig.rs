@@ -73,6 +73,7 @@ impl Heard {
             }
             DiskNews::Saved(id, outcome) => _ = self.saved.insert(id, outcome),
             DiskNews::Tombstones(roots) => self.tombstones = roots,
+            DiskNews::DeletedBefore(_) => {}
             DiskNews::Reached(slot) => self.reached = slot,
             DiskNews::Pins(records) => self.pins.extend(records),
             DiskNews::PinsSaved(outcome) => self.are_pins_saved = outcome.is_ok(),

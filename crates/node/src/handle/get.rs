@@ -45,6 +45,9 @@ pub enum Outcome {
     Expired,
 }
 
+/// The slot that a client names, and whether the block is to be kept for that slot. Only the chain's word does that.
+type Naming = (Option<Slot>, bool);
+
 impl Node {
     /// Waits for the verdict on `root`, and fetches the block if it is not on its way.
     ///
@@ -52,7 +55,7 @@ impl Node {
     /// A node that cannot tell in time, or has not caught up, gives a [transient](Error::is_transient)
     /// error instead of [`Outcome::Missing`]. Either comes at most 0.3 s after the timeout.
     pub async fn get(&self, root: Root, timeout: Duration) -> Result<Outcome, Error> {
-        self.get_or_recall(root, None, timeout, EVIDENCE_PATIENCE).await
+        self.get_or_recall(root, (None, true), timeout, EVIDENCE_PATIENCE).await
     }
 
     /// The same as [`get`](Self::get), where the chain knows the block's slot. The node can then tell
@@ -63,14 +66,14 @@ impl Node {
         slot: Slot,
         timeout: Duration,
     ) -> Result<Outcome, Error> {
-        self.get_or_recall(root, Some(slot), timeout, EVIDENCE_PATIENCE).await
+        self.get_or_recall(root, (Some(slot), true), timeout, EVIDENCE_PATIENCE).await
     }
 
     /// A get that waits no longer than `patience` for the evidence, if the root is known to be invalid.
     pub(crate) async fn get_or_recall(
         &self,
         root: Root,
-        slot: Option<Slot>,
+        naming: Naming,
         timeout: Duration,
         patience: Duration,
     ) -> Result<Outcome, Error> {
@@ -80,7 +83,7 @@ impl Node {
         };
         tokio::select! {
             biased;
-            outcome = self.look_for(root, slot, timeout) => outcome,
+            outcome = self.look_for(root, naming, timeout) => outcome,
             Ok(true) = recall => Ok(Outcome::Invalid(None)),
         }
     }
@@ -88,7 +91,7 @@ impl Node {
     pub(crate) async fn look_for(
         &self,
         root: Root,
-        slot: Option<Slot>,
+        (slot, is_trusted): Naming,
         timeout: Duration,
     ) -> Result<Outcome, Error> {
         let began = Instant::now();
@@ -96,8 +99,10 @@ impl Node {
         let last_moment = (deadline + GRACE).into();
         let begin = self.ask(move |driver| {
             let is_caught_up = driver.swarm().is_caught_up();
+            let oldest = driver.swarm().live().members().oldest_slot();
+            let told = slot.filter(|&slot| is_trusted || slot < oldest);
             let (answer, is_sought) = (driver.await_verdict(root)?, driver.fetch(root));
-            Ok::<_, Error>((answer, is_sought, is_caught_up, driver.on_asked(root, slot)))
+            Ok::<_, Error>((answer, is_sought, is_caught_up, driver.on_asked(root, told)))
         });
         let Ok(begun) = timeout_at(last_moment, begin).await else {
             return Err(self.shed(Shed::Unresponsive, Error::Unresponsive));

@@ -17,6 +17,7 @@ use swell_protocol::explain::Explanation;
 use swell_protocol::{Header, PublishError};
 use utoipa::{IntoParams, ToSchema};
 
+use super::access::Access;
 use super::connections::Connection;
 use super::failure::Failure;
 use super::memory::{Hold, Turn};
@@ -365,7 +366,10 @@ pub async fn block(
 ) -> Reply<Response> {
     let (query, Path(root)) = (query?, root?);
     let (node, downloads) = (&shared.node, &shared.quota(&client).downloads);
-    match node.get_or_recall(root, query.slot, query.timeout(), RECALL_AFTER).await? {
+    match node
+        .get_or_recall(root, naming(query.slot, &client), query.timeout(), RECALL_AFTER)
+        .await?
+    {
         Outcome::Available(bytes) => {
             Ok(range::answer(&headers, root, downloads.send(bytes, client)?))
         }
@@ -443,6 +447,11 @@ pub async fn chunk(State(node): State<Node>, at: InPath<(Root, u32)>) -> Reply<J
     }))
 }
 
+/// The read-only token's slot only chooses between *missing* and *expired*.
+fn naming(slot: Option<u64>, client: &Connection) -> (Option<u64>, bool) {
+    (slot, client.access() == Some(Access::Full))
+}
+
 /// Get the evidence that a root is invalid
 ///
 /// `swell verify` checks it offline.
@@ -465,7 +474,7 @@ pub async fn evidence(
     let Path(root) = root?;
     let query = query?;
     let (node, downloads) = (&shared.node, &shared.quota(&client).downloads);
-    match node.look_for(root, query.slot, query.timeout()).await? {
+    match node.look_for(root, naming(query.slot, &client), query.timeout()).await? {
         Outcome::Invalid(Some(evidence)) => downloads.send(evidence.to_bytes(), client),
         Outcome::Invalid(None) if node.may_hold(root).await? => {
             Err(crate::Error::Unreadable.into())

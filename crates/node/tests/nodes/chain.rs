@@ -85,7 +85,8 @@ async fn expires_and_is_supplied(step: u64) {
     }
     eventually(async || !nodes[1].custody(root).unwrap().is_empty()).await;
     advance(&nodes, 305).await;
-    assert!(nodes[1].custody(root).unwrap().is_empty());
+    // The node first asks its peers whether they have come as far.
+    eventually(async || nodes[1].custody(root).unwrap().is_empty()).await;
     eventually(async || matches!(nodes[1].get(root, soon).await, Ok(Outcome::Expired))).await;
 
     // This one has been away since before the block, and is still at slot 0.

@@ -1,8 +1,5 @@
 //! The blocks of slots that a chain has outrun, or that a node has missed.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-
 use swell_node::*;
 
 use crate::common::{Cluster, PATIENCE, advance, block, eventually, key, next_named, ready};
@@ -64,25 +61,47 @@ async fn a_fast_chains_block_is_listed_read_and_certified_for_its_ten_minutes() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_block_is_announced_once_a_computed_schedule_has_decided() {
-    #[derive(Debug)]
-    struct Late(AtomicBool);
-    impl Schedule for Late {
-        fn proposer(&self, _: Slot) -> Option<usize> {
-            self.0.load(Ordering::Relaxed).then_some(0)
-        }
-    }
-    let cluster = Cluster::new(4);
-    let schedules = [true, true, true, false].map(|it| Arc::new(Late(it.into())));
-    let nodes = Vec::from_iter(schedules.iter().enumerate().flat_map(|(index, it)| {
-        start(&cluster, &set(&cluster, false).taking(Turns::Computed(it.clone())), index..index + 1)
-    }));
+async fn only_the_full_token_has_a_block_kept_for_a_later_slot() {
+    let cluster = Cluster::new(1);
+    let nodes = [cluster.builder(0).retained_slots(100).start().unwrap()];
     ready(&nodes).await;
-    advance(&nodes, 0).await;
-    let mut events = nodes[3].events();
-    let root = saved(&nodes[..3], 5000).await;
-    eventually(async || nodes[3].status().await.unwrap().store.custody_blocks > 0).await;
-    schedules[3].0.store(true, Ordering::Relaxed);
-    next_named(&mut events, "available").await;
-    assert_eq!(listed(&nodes[3]).await, Some(vec![root]));
+    let tokens = ["the-full-token-of-a-test", "a-token-that-only-reads"];
+    let server = http::Server::bind("127.0.0.1:0".parse().unwrap(), tokens[0]).unwrap();
+    let server = server.with_read_only_token(tokens[1]).unwrap();
+    let address = server.local_addr().unwrap();
+    tokio::spawn(server.serve(nodes[0].clone()));
+    let is_kept = |root| nodes[0].custody(root).map(|chunks| !chunks.is_empty()).ok();
+    let mut roots = Vec::new();
+    for slot in 0..2 {
+        advance(&nodes, slot).await;
+        roots.push(nodes[0].publish(slot, block(slot as u8, 5000)).await.unwrap().root());
+        eventually(async || is_kept(roots[slot as usize]) == Some(true)).await;
+    }
+    advance(&nodes, 90).await;
+    for (root, token) in roots.iter().zip(tokens) {
+        let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
+        let get = agent.get(format!("http://{address}/v1/blocks/{root}?slot=90"));
+        get.header("Authorization", format!("Bearer {token}")).call().unwrap();
+    }
+    advance(&nodes, 150).await;
+    eventually(async || is_kept(roots[1]) == Some(false)).await;
+    assert_eq!(is_kept(roots[0]), Some(true));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_raised_retention_leaves_a_deleted_block_expired() {
+    let cluster = Cluster::new(1);
+    let nodes = [cluster.builder(0).retained_slots(100).start().unwrap()];
+    let root = saved(&nodes, 5000).await;
+    for slot in 1..=130 {
+        advance(&nodes, slot).await;
+    }
+    eventually(async || nodes[0].status().await.unwrap().store.custody_bytes == 0).await;
+    nodes[0].shutdown().await;
+    let nodes = [cluster.builder(0).retained_slots(2000).start().unwrap()];
+    advance(&nodes, 130).await;
+    assert_eq!(listed(&nodes[0]).await, None);
+    let get = async || nodes[0].get_of_slot(root, 0, std::time::Duration::ZERO).await.ok();
+    eventually(async || get().await.is_some()).await;
+    assert_eq!(get().await, Some(Outcome::Expired));
 }

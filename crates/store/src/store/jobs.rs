@@ -135,6 +135,7 @@ impl Store {
                     if saves.iter().any(|(save, _)| save.commitment.root() == root) {
                         self.save_all(std::mem::take(&mut saves));
                     }
+                    self.note_deleted(&keys);
                     let is_gone = self.custody.index().delete(root, &keys, reports_seen);
                     deleted.extend(is_gone.then_some(root));
                 }

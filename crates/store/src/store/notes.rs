@@ -6,7 +6,7 @@
 use std::io;
 
 use swell_protocol::custody::DiskNews;
-use swell_protocol::{LinkRates, Slot, Span};
+use swell_protocol::{ClaimKey, LinkRates, Slot, Span};
 
 use super::Store;
 use crate::error::Fault;
@@ -48,6 +48,16 @@ impl Store {
     /// Takes the slot that the chain has told.
     pub fn note_told(&self, slot: Slot) {
         locked(&self.hints).slots.told = Some(slot);
+    }
+
+    /// Takes the keys of claims that have ended.
+    pub(crate) fn note_deleted(&self, keys: &[ClaimKey]) {
+        let slots = &mut locked(&self.hints).slots;
+        for key in keys {
+            if let ClaimKey::Published(slot, _) = key {
+                slots.deleted_before = slots.deleted_before.max(slot.saturating_add(1));
+            }
+        }
     }
 
     /// The last slot that this or an earlier process was told, as far as that is on record.
@@ -97,10 +107,14 @@ impl Store {
         hints.written_slots = found.as_ref().ok().copied();
         let found = found?;
         let reached = hints.slots.reached.max(found.reached);
-        hints.slots = Slots { told: hints.slots.told.or(found.told), reached };
+        let deleted_before = hints.slots.deleted_before.max(found.deleted_before);
+        hints.slots = Slots { told: hints.slots.told.or(found.told), deleted_before, reached };
         hints.unreported_slot = reached;
         drop(hints);
         self.announce(DiskNews::Reached(reached));
+        if deleted_before > 0 {
+            self.announce(DiskNews::DeletedBefore(deleted_before));
+        }
         Ok(())
     }
 

@@ -57,10 +57,10 @@ impl Membership {
         match self.has_slot(slot, &key) {
             Some(true) => Ok(()),
             _ if epoch.is_some_and(|epoch| !epoch.is_told()) => Err(ProposerError::Scheduled(slot)),
-            Some(false) => Err(ProposerError::Taken(slot)),
-            None if is_stranger => Err(ProposerError::Stranger(slot)),
-            None if !has_room() => Err(ProposerError::TooMany),
-            None => Ok(()),
+            Some(false) if !self.is_untold(slot) => Err(ProposerError::Taken(slot)),
+            _ if is_stranger => Err(ProposerError::Stranger(slot)),
+            _ if !has_room() => Err(ProposerError::TooMany),
+            _ => Ok(()),
         }
     }
 
@@ -115,7 +115,7 @@ impl Membership {
         } else if self.valid_names(slot).any(|named| named == *key) {
             Some(true)
         } else {
-            (!self.is_untold(slot)).then_some(false)
+            (!self.is_untold(slot) || epoch.find(key).is_none()).then_some(false)
         }
     }
 

@@ -4,7 +4,7 @@
 //! as [peers support it](crate::view::View::supported). Peers' slots show it even while the node's own stands still,
 //! but nothing is deleted by them alone.
 
-use swell_types::{Slot, Time};
+use swell_types::{RETAINED_SLOTS, Slot, Time};
 
 use crate::cx::Env;
 use crate::keeper::Keeper;
@@ -25,7 +25,11 @@ impl Keeper {
     pub(crate) fn retained_from(&self, cx: &Env) -> Slot {
         let is_caught_up = cx.view.is_caught_up(cx.members);
         let own = if is_caught_up { self.ledger.retention.confirmed() } else { 0 };
-        cx.members.calendar().oldest_for_clients(own.max(proven_slot(cx)))
+        let (calendar, slot) = (cx.members.calendar(), own.max(proven_slot(cx)));
+        // A longer retention brings no deleted block back. A chain that replays sees no slot expire early.
+        let deleted = Some(self.expiry.deleted_before)
+            .filter(|&it| it <= calendar.before(slot, RETAINED_SLOTS));
+        calendar.oldest_for_clients(slot).max(deleted.unwrap_or(0))
     }
 
     /// True if the term of every block of a slot is over. `knows_headers` says that the ledger lacks no header that peers owe.

@@ -186,6 +186,24 @@ fn a_liars_header_for_a_far_slot_is_neither_given_nor_kept() {
 }
 
 #[test]
+fn a_far_header_on_the_disk_is_not_given_and_ends_with_its_time() {
+    let mut net = Net::new(4, 0, only_slots_count);
+    let root = published(&mut net, 0..4);
+    let header = *Checked::sign(&net.config(0), 1 << 40, net.commitment(root));
+    let far = swell_types::Claim::Copied { header, left_ms: 0, is_accepted: false };
+    let claims = &mut net.nodes[1].disk.roots.get_mut(&root).unwrap().1;
+    let mut stored = claims.values().next().unwrap().clone();
+    stored.0 = far;
+    claims.insert(stored.0.key(), stored);
+    net.restart(1);
+    net.run(10);
+    assert_eq!(slot_of(&net, 1, root), Ok(Some(1)));
+    assert_eq!(net.listing(1, root).unwrap().slot, Some(1));
+    net.advance(120);
+    assert!(net.run_until(700, is_empty));
+}
+
+#[test]
 fn a_liars_header_for_an_unnamed_round_is_not_passed_on_and_delays_no_answer() {
     let mut net = without_schedule(4);
     let root = supplied(&mut net, [3]);
@@ -195,6 +213,21 @@ fn a_liars_header_for_an_unnamed_round_is_not_passed_on_and_delays_no_answer() {
     for node in 0..3 {
         assert_eq!(slot_of(&net, node, root), Ok(None));
     }
+}
+
+#[test]
+fn a_late_set_voids_the_header_of_a_named_proposer_that_it_removes() {
+    let mut net = without_schedule(5);
+    let root = named_and_published(&mut net, 0..5);
+    let roster = swell_types::Roster::new(net.epoch.roster().validators()[1..].to_vec()).unwrap();
+    let set = Arc::new(net.sets[0].next(1, roster, [1; 32], Arc::new(Told)));
+    for node in 0..5 {
+        net.call(node, |custody, now, members| {
+            members.add_epoch(&set);
+            custody.on_chain(now, members);
+        });
+    }
+    assert!(net.run_until(30, |net| slot_of(net, 1, root) == Ok(None)));
 }
 
 #[test]
@@ -208,6 +241,43 @@ fn a_node_whose_chain_stalls_raises_every_verdict() {
         net.run(2);
     }
     (2..=net.slot).for_each(|slot| net.tell(39, slot));
+    // Its lane comes at once, so it needs no verdict for that.
+    for block in net.blocks.clone().into_values() {
+        let lane = net.nodes[39].process.as_ref().unwrap().1.duty(2, block.commitment().layout());
+        let chunks = lane.iter().map(|index| block.chunk(index)).collect();
+        net.report(39, Report::Chunks(block.commitment(), chunks));
+    }
     net.run(20);
     assert_eq!(available(&net, 39), 12);
+}
+
+#[test]
+fn a_block_is_announced_once_a_computed_schedule_has_decided() {
+    #[derive(Debug, Default)]
+    struct Late(std::sync::OnceLock<usize>);
+    impl swell_types::Schedule for Late {
+        fn proposer(&self, _: Slot) -> Option<usize> {
+            self.0.get().copied()
+        }
+    }
+    let (mut net, schedule) = (Net::new(4, 0, by_default), Arc::new(Late::default()));
+    let set = Epoch::first(0, net.epoch.roster().clone(), [1; 32], schedule.clone());
+    restart_in(&mut net, set);
+    published(&mut net, [1]);
+    schedule.0.set(0).unwrap();
+    net.tick();
+    assert!(net.nodes[1].events.iter().any(|event| matches!(event, Event::Announced(..))));
+}
+
+#[test]
+fn a_restart_keeps_both_headers_of_an_equivocator() {
+    let mut net = Net::new(4, 0, by_default);
+    let unsent = net.block(100);
+    let rival = Checked::sign(&net.config(0), 1, net.commitment(unsent));
+    net.report(1, Report::Header(Box::new(rival)));
+    published(&mut net, 0..4);
+    net.advance(20);
+    net.restart(1);
+    net.wait_until_ready(1);
+    assert_eq!(net.header(1, unsent), Ok(Some(*rival)));
 }
