@@ -329,10 +329,17 @@ impl Membership {
         Some(peer) != self.me && self.epochs().iter().any(|epoch| epoch.validator(peer).is_some())
     }
 
-    /// Whether the newest epoch that has this peer gives it no address, so that it cannot be dialled.
+    /// True if this peer may have no address now, so that it cannot be dialled. It may move at any time
+    /// before a coming epoch, so its present entry counts as well as those.
     pub fn is_hidden(&self, peer: PeerId) -> bool {
-        let newest = self.epochs().iter().rev().find_map(|epoch| epoch.validator(peer));
-        newest.is_some_and(|validator| validator.address.is_none())
+        for epoch in self.epochs().iter().rev() {
+            match epoch.validator(peer) {
+                Some(entry) if entry.address.is_none() => return true,
+                Some(_) if epoch.first_slot() <= self.slot => break,
+                _ => {}
+            }
+        }
+        false
     }
 
     /// Whether validators with no address cannot link to this node, since it has none either, or has left the set.

@@ -42,6 +42,8 @@ const WAVES_TIME: Duration = Duration::from_secs(1);
 /// Once a client has waited this long, a twentieth of the validators are dialled at each tick.
 const OVERDUE: Duration = Duration::from_millis(1500);
 const DIAL_ROUNDS: usize = 20;
+/// By then every stranger has been dialled.
+const DIALS_TIME: Duration = Duration::from_secs(7);
 /// So many incomplete live blocks are a backlog. One proposer's turn can cause only two.
 const BACKLOG_BLOCKS: usize = 3;
 /// A link is kept for this long after it was dialled, or its peer was last of use.
@@ -192,13 +194,19 @@ impl Pacer {
         {
             return;
         }
-        // Under the proposer's cap a node can hardly dial at all.
-        let scope =
-            if cx.links.is_capped && age >= 2 * OVERDUE { Scope::Links } else { Scope::BehindNat };
+        // Under the proposer's cap a node can hardly dial at all. A spare or a leaver may not be at its address.
+        let cannot_dial = |peer| {
+            (cx.links.is_capped && age >= 2 * OVERDUE)
+                || (age >= DIALS_TIME
+                    && !cx.members.is_hidden(peer)
+                    && !query.exchanges.contains_key(&peer))
+        };
+        let hidden = strangers.iter().filter(|&&it| cx.members.is_hidden(it));
+        let undialled = strangers.iter().filter(|&&it| cannot_dial(it));
         let targets =
-            strangers.iter().filter(|&&it| scope == Scope::Links || cx.members.is_hidden(it));
-        let targets = BTreeMap::from_iter(targets.map(|&it| (cx.neighbourhood(it), it)));
-        for target in targets.into_values() {
+            hidden.map(|&it| (it, Scope::BehindNat)).chain(undialled.map(|&it| (it, Scope::Links)));
+        let targets = BTreeMap::from_iter(targets.map(|it| (cx.neighbourhood(it.0), it)));
+        for (target, scope) in targets.into_values() {
             let mut relays = cx.relays_to(target);
             relays.retain(|link| self.may_ask(cx, query, link));
             relays.shuffle(cx.rng);

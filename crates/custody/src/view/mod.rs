@@ -5,13 +5,13 @@
 //! [`View`], so no other module knows the difference.
 
 mod pace;
-mod past_sets;
 mod peers;
 mod reach;
 mod relay;
 mod setup;
 mod survey;
 mod tally;
+mod unknown_sets;
 mod upstreams;
 
 use std::ops::Range;
@@ -22,9 +22,9 @@ use swell_types::wire::Control;
 use swell_types::wire::lookup::{Lookup, Setup, Summary};
 use swell_types::{Config, Membership, RosterStatus, Slot, Time, quorum};
 
-use self::past_sets::PastSets;
 use self::peers::Peers;
 pub use self::reach::Reach;
+use self::unknown_sets::UnknownSets;
 use self::upstreams::Upstreams;
 use crate::cx::Cx;
 use crate::links::{has_room, is_follower};
@@ -147,7 +147,7 @@ pub struct Monitor {
     /// This node's own setup, as last sent to its links.
     setup: Setup,
     source: Source,
-    past_sets: PastSets,
+    unknown_sets: UnknownSets,
     /// The summary that was current at the last event. Followers hear at once when its kind changes.
     summary: Summary,
     /// A follower waits for a poll that is asked at this time or later.
@@ -164,7 +164,7 @@ impl Monitor {
         Self {
             setup,
             source,
-            past_sets: PastSets::default(),
+            unknown_sets: UnknownSets::default(),
             summary: Summary::default(),
             follower_awaits_poll: None,
         }
@@ -179,7 +179,7 @@ impl Monitor {
             is_outvoted,
             confirmed_epoch,
             unknown_set_from: view.unknown_set_from,
-            missed_sets: self.past_sets.missed(),
+            missed_sets: self.unknown_sets.missed(),
             is_set_named: view.is_sure_of_set(members) || confirmed_epoch.is_some(),
         }
     }
@@ -208,7 +208,7 @@ impl Monitor {
         local.awaits_poll = waits.into_iter().chain(self.follower_awaits_poll).min();
 
         // A peer must have the past sets before any answer that lets it catch up.
-        self.past_sets.on_report(cx, report);
+        self.unknown_sets.on_report(cx, report);
         match report {
             Report::LinkUp(peer) if is_follower(*peer) => {
                 cx.send(*peer, Lookup::Setup { setup: self.setup.clone() });
@@ -222,7 +222,12 @@ impl Monitor {
                 }
             }
             _ => match &mut self.source {
-                Source::Peers(peers) => peers.on_report(cx, local, &self.setup, report),
+                Source::Peers(peers) => {
+                    peers.on_report(cx, local, &self.setup, report);
+                    if let Some((signer, setup)) = peers.relayed.take() {
+                        self.unknown_sets.on_setup(cx, signer, &setup);
+                    }
+                }
                 Source::Upstreams(upstreams) => upstreams.on_report(cx, local, &self.setup, report),
             },
         }
@@ -246,7 +251,7 @@ impl Monitor {
 
     /// The slot, a proposer or a validator set has changed.
     pub fn on_chain(&mut self, cx: &mut Cx, local: Local) {
-        self.past_sets.on_chain(cx);
+        self.unknown_sets.on_chain(cx);
         let setup = setup::of(cx.config, cx.members);
         let has_new_setup = setup != self.setup;
         if has_new_setup {

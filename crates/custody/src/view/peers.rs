@@ -82,6 +82,8 @@ pub struct Peers {
     /// The number of live links at the last tick.
     live_links: usize,
     pub testimony: Option<Testimony>,
+    /// The setup that the last message has brought through a relay, and its signer.
+    pub relayed: Option<(PeerId, Setup)>,
 }
 
 impl Peers {
@@ -127,7 +129,6 @@ impl Peers {
         if has_new_setup {
             // Those that are not linked may have been given the same set.
             self.restart_survey(cx, setup);
-            cx.env.view.unknown_set_from = None;
         }
         self.review(cx, local, setup);
     }
@@ -183,6 +184,7 @@ impl Peers {
                     && relay::check(cx, peer, statement, signature)
                 {
                     question.relay = Some(peer);
+                    self.relayed = Some((signer, statement.setup.clone()));
                     self.records.entry(signer).or_default().setup = Some(statement.setup.clone());
                     return self.on_answer(cx, signer, nonce, state);
                 }
@@ -425,9 +427,6 @@ impl Peers {
             // The next poll needs the start of the sample again.
             self.survey.rewind();
         }
-        // Peers stop listing a set when the next begins.
-        let earlier = cx.view.unknown_set_from.unwrap_or(Slot::MAX);
-        new.unknown_set_from = new.unknown_set_from.map(|from| from.min(earlier));
         let old = std::mem::replace(&mut cx.env.view, new);
         let state = self.state(cx, local);
         let relies_on_links =

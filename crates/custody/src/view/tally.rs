@@ -104,7 +104,7 @@ impl Tally<'_> {
             rosters,
             confirmed_epoch: self.confirmed_epoch(),
             is_set_contested: rosters.differing > 0 && !self.has_quorum_for_set(),
-            unknown_set_from: self.unknown_set_from(),
+            unknown_set_from: self.view.unknown_set_from,
             poll: if self.has_started && !rosters.outvoted { self.poll(local) } else { None },
         }
     }
@@ -356,19 +356,6 @@ impl Tally<'_> {
         let are_enough =
             self.with_own(epoch, &peers).is_supermajority() && theirs.includes_honest();
         are_enough.then_some(epoch.first_slot())
-    }
-
-    /// The earliest slot by which an honest validator begins a later set that this node lacks.
-    fn unknown_set_from(&self) -> Option<Slot> {
-        let is_unknown = |&first: &Slot| {
-            first > self.epoch().first_slot()
-                && self.members.epoch_of(first).is_some_and(|it| it.first_slot() != first)
-        };
-        let named = self.records.iter().filter_map(|(&peer, record)| {
-            let mut firsts = record.setup.as_ref()?.sets.0.iter().map(|set| set.0);
-            Some((peer, Reverse(firsts.find(is_unknown)?)))
-        });
-        quorum::honest_max(self.epoch(), named).map(|Reverse(first)| first)
     }
 
     /// The latest poll that a quorum of the set in force has answered. Every later set must be heard too,

@@ -1,5 +1,6 @@
 //! The view, the search and the answers, in small networks that have a model in place of the live path.
 
+mod addresses;
 mod certificates;
 mod limits;
 mod network;

@@ -41,6 +41,8 @@ pub struct Network {
     /// Unless this is set, lists are empty and repair's other messages are dropped, so that only searches move blocks.
     pub repairs: bool,
     pub dial_budget: usize,
+    /// These nodes neither answer dials nor dial.
+    pub deaf: BTreeSet<usize>,
     /// The roots that the lanes are bringing to every node.
     pub arriving: Vec<Root>,
     reports: VecDeque<(usize, Report)>,
@@ -116,6 +118,7 @@ impl Network {
             tamper: Box::new(|_, _, _| true),
             repairs: false,
             dial_budget: 16,
+            deaf: BTreeSet::new(),
             arriving: Vec::new(),
             reports: VecDeque::new(),
         };
@@ -157,6 +160,13 @@ impl Network {
             }
             let ends_at = self.nodes[at].links.entry(to).or_default();
             *ends_at = until.max(*ends_at);
+        }
+    }
+
+    /// Ends the link between two nodes at the next tick, if they have one.
+    pub fn unlink(&mut self, one: usize, other: usize) {
+        for (at, to) in [(one, other), (other, one)] {
+            self.nodes[at].links.entry(to).and_modify(|ends_at| *ends_at = Time::ZERO);
         }
     }
 
@@ -341,6 +351,8 @@ impl Network {
                     self.reports.push_back((to, Report::Message(self.peer(to, at), control)));
                 }
             }
+            Command::Dial(peer, _)
+                if self.deaf.contains(&at) || self.deaf.contains(&peer.index()) => {}
             Command::Dial(peer, span) => {
                 self.nodes[at].dials += 1;
                 if self.has_address(peer.index()) && self.nodes[peer.index()].is_up {

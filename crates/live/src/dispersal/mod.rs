@@ -361,9 +361,10 @@ fn first_k(header: &Header) -> IndexSet {
     (0..header.commitment.layout().k()).into()
 }
 
-/// False if the receipt's signer has a later validator set, or one in which receipts sign something else.
+/// False if the receipt's signer has another validator set for the slot. It may then refuse some of this set's validators.
 pub(crate) fn counts(receipt: &SignedReceipt, epoch: &Epoch) -> bool {
-    !epoch.yields_to(receipt.set) && receipt.binding == Binding::of(epoch)
+    receipt.set == (epoch.first_slot(), epoch.fingerprint())
+        && receipt.binding == Binding::of(epoch)
 }
 
 pub(crate) fn receipt_of(signed: &SignedReceipt, header: &Header) -> Receipt {

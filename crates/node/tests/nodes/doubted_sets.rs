@@ -210,3 +210,27 @@ async fn every_entry_that_passes_its_check_is_taken_in_a_set() {
     }
     assert_eq!(passed, 12);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_has_heard_of_a_later_set_doubts_its_own_though_a_witness_stops() {
+    let cluster = Cluster::new(5);
+    let (mut nodes, later) = (cluster.start().await, led_by(&cluster, 10, 0));
+    give(&nodes[3..], &later).await;
+    advance(&nodes, 10).await;
+    let absent = Root::from_bytes([7; 32]);
+    let is_in_doubt = async |node: &Node| {
+        !node.status().await.unwrap().swarm.ready && node.header(absent).await.is_err()
+    };
+    let names_it = async || {
+        nodes[0].status().await.unwrap().store.fault.is_some_and(|it| it.contains("slot 10"))
+    };
+    eventually(names_it).await;
+    nodes.pop().unwrap().shutdown().await;
+    for _ in 0..80 {
+        assert!(is_in_doubt(&nodes[0]).await);
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    give(&nodes, &later).await;
+    ready(&nodes).await;
+    assert_eq!(header_of(&nodes[0], absent).await, None);
+}

@@ -32,6 +32,12 @@ impl Membership {
         self.standing.missed_sets
     }
 
+    /// The first slot of the oldest set that has begun at honest peers, and that this node lacks.
+    pub fn first_unknown_set(&self) -> Option<Slot> {
+        let current = self.standing.unknown_set_from.filter(|&first| first <= self.slot);
+        self.missed_sets().map(|[first, _]| first).or(current)
+    }
+
     /// True if peers have shown that `slot` may belong to a later set than this node has for it.
     pub fn is_in_unknown_set(&self, slot: Slot) -> bool {
         let own = self.epoch_of(slot).map(|epoch| epoch.first_slot());

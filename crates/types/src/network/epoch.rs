@@ -206,11 +206,6 @@ impl Epoch {
         self.fingerprint
     }
 
-    /// Whether the epoch with this first slot and fingerprint is a later one, or one in its place.
-    pub fn yields_to(&self, (first_slot, fingerprint): (Slot, u64)) -> bool {
-        first_slot >= self.first_slot && fingerprint != self.fingerprint
-    }
-
     /// The validators.
     pub fn roster(&self) -> &Roster {
         &self.roster

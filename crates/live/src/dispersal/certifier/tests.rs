@@ -295,3 +295,15 @@ fn among_many_lanes_only_collectors_are_favoured_and_only_for_new_receipts() {
     assert_eq!(favours(&rig.hear(collector.0, receipts)), [(collector, 0)]);
     assert_eq!(favours(&rig.hear(collector.0 + 1, vec![signed(PeerId(600), &rig)])), []);
 }
+
+#[test]
+fn a_receipt_counts_only_if_its_signer_names_the_same_set() {
+    let mut world = World::new(4);
+    let (earlier, header) = (world.epoch.clone(), header(MY_SLOT));
+    let later = world.add_epoch(MY_SLOT, validators(0..5), 0);
+    for (named, own, expected) in
+        [(&earlier, &later, false), (&later, &earlier, false), (&later, &later, true)]
+    {
+        assert_eq!(crate::dispersal::counts(&receipt_by(PROPOSER, &header, named), own), expected);
+    }
+}

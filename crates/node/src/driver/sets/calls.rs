@@ -11,9 +11,10 @@ use crate::error::Error;
 use crate::validators::ValidatorSet;
 
 impl Driver {
-    /// Whether the set in use for `slot` may not be the one that this node was given for it.
+    /// True if the set in use for `slot` may not be the one that this node, or an honest peer, was given for it.
     pub fn lacks_set(&self, slot: Slot) -> bool {
         self.sets.lacks(&self.addresses, slot, self.swarm().slot())
+            || self.swarm().live().members().is_in_unknown_set(slot)
     }
 
     /// The same for any retained slot. A block may then be there whose header cannot be checked.
@@ -42,7 +43,7 @@ impl Driver {
 
     /// What to tell the operator, if anything is wrong with the sets.
     pub fn fault_of_sets(&self) -> Option<String> {
-        let missed = self.missed_sets().map(|[first, _]| {
+        let missed = self.swarm().live().members().first_unknown_set().map(|first| {
             format!(
                 "this node lacks its peers' validator set of slot {first}, so it calls no block \
                  missing; give it the sets of all retained slots"

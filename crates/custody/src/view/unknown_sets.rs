@@ -1,12 +1,14 @@
-//! Finds the validator sets that are over, still retained, and missing at this node.
+//! Finds the validator sets that honest peers have, and this node lacks.
 //!
 //! A setup lists only the current set and later ones. So peers also tell each other where their past sets begin.
 //! Without that, a node that has missed one would judge its slots by the set before it.
+//! A peer's word outlasts its link, since a set does not go away when a witness does.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use swell_types::seam::Report;
-use swell_types::wire::lookup::{Lookup, PAST_SETS_PER_MESSAGE};
+use swell_types::wire::lookup::{Lookup, PAST_SETS_PER_MESSAGE, Setup};
 use swell_types::wire::{Control, List};
 use swell_types::{IndexSet, Membership, PeerId, Slot};
 
@@ -25,7 +27,7 @@ struct Word {
 }
 
 #[derive(Clone, Debug, Default)]
-pub struct PastSets {
+pub struct UnknownSets {
     /// This node's own past sets, which every link has been told.
     own: Vec<Slot>,
     /// One for each admitted validator or upstream at most.
@@ -45,7 +47,7 @@ fn tell(cx: &mut Cx, peer: PeerId, first_slots: &[Slot]) {
     }
 }
 
-impl PastSets {
+impl UnknownSets {
     /// Where the first and the last of the missing sets begin.
     pub fn missed(&self) -> Option<[Slot; 2]> {
         self.missed
@@ -62,7 +64,7 @@ impl PastSets {
                     self.on_named(cx, *peer, first_slots.0.iter().copied());
                 }
                 Control::Lookup { message: Lookup::Setup { setup } } => {
-                    self.on_named(cx, *peer, setup.sets.0.iter().map(|set| set.0));
+                    self.on_setup(cx, *peer, setup);
                 }
                 _ => {}
             },
@@ -71,9 +73,13 @@ impl PastSets {
         }
     }
 
-    fn on_named(&mut self, cx: &Cx, peer: PeerId, first_slots: impl Iterator<Item = Slot>) {
+    pub fn on_setup(&mut self, cx: &mut Cx, peer: PeerId, setup: &Setup) {
+        self.on_named(cx, peer, setup.sets.0.iter().map(|set| set.0));
+    }
+
+    fn on_named(&mut self, cx: &mut Cx, peer: PeerId, first_slots: impl Iterator<Item = Slot>) {
         let word = self.words.entry(peer).or_default();
-        let was_empty = word.lacked.is_empty();
+        let before = word.lacked.clone();
         if word.is_outdated {
             *word = Word::default();
         }
@@ -83,7 +89,7 @@ impl PastSets {
         {
             word.lacked.remove(&second);
         }
-        if !(was_empty && word.lacked.is_empty()) || cx.is_follower() {
+        if word.lacked != before || cx.is_follower() {
             self.review(cx);
         }
     }
@@ -106,19 +112,33 @@ impl PastSets {
         self.review(cx);
     }
 
-    fn review(&mut self, cx: &Cx) {
+    fn review(&mut self, cx: &mut Cx) {
         let current = cx.members.current_epoch().first_slot();
-        let spans = self.words.iter().filter_map(|(&peer, word)| {
-            let mut past = word.lacked.range(..current);
-            Some((peer, [*past.clone().next()?, *past.next_back()?]))
-        });
-        let peers = IndexSet::from_iter(spans.clone().map(|(peer, _)| peer.0));
-        let include_honest = match cx.is_follower() {
-            true => self.words.keys().all(|&it| peers.contains(it.0) || cx.link(it).is_none()),
-            false => cx.quorum.includes_honest(&peers),
-        };
-        // Liars can widen the span, but only while a set is really missing.
-        let span = spans.map(|it| it.1).reduce(|a, b| [a[0].min(b[0]), a[1].max(b[1])]);
-        self.missed = span.filter(|_| include_honest);
+        let first = self.honest_min(cx, |lacked| lacked.range(..current).next().copied());
+        let last = self
+            .honest_min(cx, |lacked| lacked.range(..current).next_back().map(|&it| Reverse(it)));
+        self.missed =
+            first.zip(last).map(|(first, Reverse(last))| [first.min(last), first.max(last)]);
+        cx.env.view.unknown_set_from =
+            self.honest_min(cx, |lacked| lacked.range(current..).next().copied());
+    }
+
+    /// The least value such that the peers which have named it, or a lesser one, cannot all be liars.
+    fn honest_min<T: Ord>(
+        &self,
+        cx: &Cx,
+        value: impl Fn(&BTreeSet<Slot>) -> Option<T>,
+    ) -> Option<T> {
+        let named =
+            self.words.iter().filter_map(|(&peer, word)| Some((value(&word.lacked)?, peer)));
+        let mut peers = IndexSet::EMPTY;
+        BTreeSet::from_iter(named).into_iter().find_map(|(value, peer)| {
+            peers.insert(peer.0);
+            let include_honest = match cx.is_follower() {
+                true => self.words.keys().all(|&it| peers.contains(it.0) || cx.link(it).is_none()),
+                false => cx.quorum.includes_honest(&peers),
+            };
+            include_honest.then_some(value)
+        })
     }
 }
