@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use swell_codec::{Commitment, Root};
 
 use swell_types::wire::lookup::{Find, Found, Lookup, Reply, Scope};
-use swell_types::{Absence, Epoch, PeerId, Slot, Time};
+use swell_types::{Absence, Epoch, PeerId, PublicKey, Slot, Time};
 
 use super::parts::{Parts, is_held};
 use crate::answer::{Evidence, Ledger, Network};
@@ -61,8 +61,9 @@ impl Parts {
             is_deleted: facts.is_deleted,
             latest_slot: facts.latest_slot,
         };
-        let replies =
-            self.search.get(root).map(|it| it.weigh(cx, since, &owing_epochs(cx, named_slot)));
+        let replies = self.search.get(root).map(|it| {
+            it.weigh(cx, since, &owing_epochs(cx, named_slot), self.keeper.pinned_by(cx.now, root))
+        });
         Evidence { ledger, replies: replies.unwrap_or_default(), named_slot, ..general }
     }
 
@@ -84,7 +85,7 @@ impl Parts {
             let reply = if wants_conclusion(peer, scope) {
                 Reply::Unsure
             } else {
-                self.own_reply(root, &facts)
+                self.own_reply(cx, root, &facts)
             };
             return self.reply(cx, (peer, stamp), root, reply, &facts);
         }
@@ -97,11 +98,14 @@ impl Parts {
     }
 
     /// What this node's own ledger has of a block that it cannot give.
-    fn own_reply(&self, root: Root, facts: &Facts) -> Reply {
+    fn own_reply(&self, cx: &Env, root: Root, facts: &Facts) -> Reply {
+        let is_live = |key: &PublicKey| cx.members.find(key).is_some_and(|peer| cx.is_live(peer));
         if self.keeper.is_unread() || facts.may_be_whole || self.keeper.may_have_lost(root) {
             Reply::Unsure
         } else if facts.readable > 0 {
             Reply::Part { chunks: facts.readable }
+        } else if let Some(owner) = self.keeper.pinned_by(cx.now, root).min_by_key(is_live) {
+            Reply::Pinned { owner, is_deleted: facts.is_deleted }
         } else if facts.is_deleted {
             Reply::Expired
         } else {
@@ -129,7 +133,7 @@ impl Parts {
                     _ => Reply::Unsure,
                 }
             } else {
-                self.own_reply(root, &facts)
+                self.own_reply(cx, root, &facts)
             };
             if request.replied.replace(reply) != Some(reply) {
                 self.reply(cx, (peer, request.stamp), root, reply, &facts);

@@ -136,7 +136,7 @@ impl Keeper {
                 self.repairing.pins.on_page(cx.now, peer, &places, sequel);
             }
         }
-        if matches!(sequel, Sequel::End | Sequel::Unsure) {
+        if sequel.is_end() {
             self.run_check(cx);
             self.end_round(cx);
         } else {

@@ -6,7 +6,7 @@ use swell_codec::{Commitment, Root};
 use swell_types::seam::Fetch;
 use swell_types::{
     BlockState, BlockStatus, Certificate, Claim, ClaimKey, CustodyStatus, Header, IndexSet,
-    Membership, Slot, Time,
+    Membership, PublicKey, Slot, Time,
 };
 
 use super::Keeper;
@@ -84,6 +84,11 @@ impl Keeper {
             is_valid,
             is_deleted: false,
         }
+    }
+
+    /// The other validators that keep a root as a pin, by this node's records.
+    pub(crate) fn pinned_by(&self, now: Time, root: Root) -> impl Iterator<Item = PublicKey> {
+        self.records.owners_of(now, root, &self.ledger.retention)
     }
 
     /// The highest slot that this disk has ever reached.

@@ -230,7 +230,7 @@ impl Keeper {
         let is_late = |epoch: &Epoch| {
             epoch.first_slot() <= cx.members.slot() && !state.epochs.contains(&epoch.fingerprint())
         };
-        let has_late_set = epochs.iter().any(|epoch| is_late(epoch));
+        let late_from = epochs.iter().find(|epoch| is_late(epoch)).map(|epoch| epoch.first_slot());
         state.epochs = prints().collect();
 
         let begun = || epochs.iter().rev().filter(|it| it.first_slot() <= current.first_slot());
@@ -248,9 +248,14 @@ impl Keeper {
         let others =
             small.flat_map(|epoch| quorum::validators(epoch)).filter(|&it| seen.insert(it));
         state.others = others.take(quorum::SMALL_SET + MAX_FORMER_VALIDATORS).collect();
-        if has_late_set {
-            if state.round != Round::Listing && state.blocks.completed().is_empty() {
+        if let Some(first_slot) = late_from {
+            let is_void = match state.blocks.completed().is_empty() {
                 // The last round has read no list, since this node took itself for the only validator.
+                true => state.round != Round::Listing,
+                // The lists were read by a set in which this node had another lane, or none.
+                false => first_slot < *cx.members.live_slots().start(),
+            };
+            if is_void {
                 self.begin_round(cx);
             }
             for root in Vec::from_iter(self.ledger.entries().map(|it| it.commitment.root())) {

@@ -128,6 +128,19 @@ impl Records {
         Some(self.owners.get(&owner)?.records.get(&root)?.at(now))
     }
 
+    /// The validators whose pins of a root are in force.
+    pub fn owners_of(
+        &self,
+        now: Time,
+        root: Root,
+        retention: &Retention,
+    ) -> impl Iterator<Item = PublicKey> {
+        let has_pin = move |it: &Owner| {
+            it.records.get(&root).is_some_and(|it| it.is_in_force(now, retention))
+        };
+        self.owners.iter().filter(move |it| has_pin(it.1)).map(|it| *it.0)
+    }
+
     /// The latest slot of any record.
     pub fn latest_slot(&self) -> Slot {
         self.latest_slot

@@ -193,7 +193,9 @@ impl Jobs {
         if self.all.get(root).is_some_and(|job| job.need.header.is_none()) {
             self.all.edit(root, |job| match reply {
                 Reply::Fetching => job.is_relayed = true,
-                Reply::NotFound | Reply::Expired => job.listers.retain(|&lister| lister != peer),
+                Reply::NotFound | Reply::Expired | Reply::Pinned { .. } => {
+                    job.listers.retain(|&lister| lister != peer)
+                }
                 _ => {}
             });
         }

@@ -3,7 +3,7 @@
 //! A *pass* is a series of comparisons that covers one peer's whole list. A question that gets no answer is
 //! asked again, for as long as the link lasts.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
@@ -48,8 +48,8 @@ pub struct Passes {
     running: BTreeMap<PeerId, Pass>,
     /// When each peer's last complete pass began.
     completed: BTreeMap<PeerId, Time>,
-    /// The peers whose last complete list rested on a quorum's.
-    sure: BTreeSet<PeerId>,
+    /// How each of those passes ended.
+    ends: BTreeMap<PeerId, Sequel>,
     learnt_at: Option<Time>,
     /// The signatures that lists have cost since the last tick.
     checks: u32,
@@ -65,8 +65,13 @@ impl Passes {
         &self.completed
     }
 
+    /// True if the peer's last list rested on those of a quorum of the current set.
     pub fn is_sure(&self, peer: PeerId) -> bool {
-        self.sure.contains(&peer)
+        matches!(self.ends.get(&peer), Some(Sequel::End | Sequel::Recent))
+    }
+
+    pub fn ended_with(&self, end: Sequel) -> impl Iterator<Item = PeerId> {
+        self.ends.iter().filter(move |it| *it.1 == end).map(|it| *it.0)
     }
 
     /// When the peer's running pass began, and how many items it has brought.
@@ -172,12 +177,8 @@ impl Passes {
         pass.items = pass.items.saturating_add(items.len() as u32);
         match (sequel, &mut pass.step) {
             (Sequel::Page, Step::Asked { page, .. }) => *page += 1,
-            (Sequel::End | Sequel::Unsure, _) => {
-                _ = if sequel == Sequel::End {
-                    self.sure.insert(peer)
-                } else {
-                    self.sure.remove(&peer)
-                };
+            _ if sequel.is_end() => {
+                self.ends.insert(peer, sequel);
                 self.completed.insert(peer, pass.began_at);
                 self.running.remove(&peer);
             }

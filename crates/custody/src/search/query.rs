@@ -1,6 +1,6 @@
 //! The search for one root: who waits for it, and what each peer has replied.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use swell_codec::Commitment;
 use swell_types::quorum::{self, Weight};
 use swell_types::seam::{Priority, Progress};
 use swell_types::wire::lookup::{Reply, Scope};
-use swell_types::{Certificate, Epoch, Header, PeerId, Slot, Time};
+use swell_types::{Certificate, Epoch, Header, PeerId, PublicKey, Slot, Time};
 
 use crate::answer::Replies;
 use crate::cx::Env;
@@ -217,11 +217,28 @@ impl Query {
             && !self.is_offered(cx)
     }
 
+    /// The validators of whose pins two peers say that they have a record. One liar could name any that is down.
+    fn named_owners(&self) -> impl Iterator<Item = PublicKey> {
+        let mut seen = BTreeSet::new();
+        self.exchanges.values().filter_map(move |exchange| match exchange.reply?.0 {
+            Reply::Pinned { owner, .. } => (!seen.insert(owner)).then_some(owner),
+            _ => None,
+        })
+    }
+
     /// Weighs the replies to the questions that were sent since `began_at`. The block could have been
-    /// certified by any of `epochs`.
-    pub fn weigh(&self, cx: &Env, began_at: Time, epochs: &[&Epoch]) -> Replies {
+    /// certified by any of `epochs`, and this node has records that it is `pinned_by` some validators.
+    pub fn weigh(
+        &self,
+        cx: &Env,
+        began_at: Time,
+        epochs: &[&Epoch],
+        pinned_by: impl Iterator<Item = PublicKey>,
+    ) -> Replies {
         let since = began_at.max(cx.now.before(DENIAL_TIME));
-        let expired = self.fresh(cx, began_at, |reply| reply == Reply::Expired);
+        let expired = self.fresh(cx, began_at, |reply| {
+            matches!(reply, Reply::Expired | Reply::Pinned { is_deleted: true, .. })
+        });
         let lacking = self.fresh(cx, began_at, is_denial);
         let may_object = cx.sources().any(|link| {
             let patience = STRAGGLER_TIME + 2 * link.rtt.unwrap_or_default();
@@ -242,7 +259,12 @@ impl Query {
             let is_unanimous = cx.live_peers().all(|peer| expired.contains(&peer));
             (!lacking.is_empty(), !expired.is_empty() && is_unanimous)
         };
-        let is_denied = is_denied && !epochs.is_empty() && !may_object;
+        // A quorum need not include the holder of a pin.
+        let mut owners =
+            pinned_by.chain(self.named_owners()).filter_map(|key| cx.members.find(&key));
+        let may_be_pinned = !cx.is_follower()
+            && owners.any(|owner| Some(owner) != cx.members.me() && !lacking.contains(&owner));
+        let is_denied = is_denied && !epochs.is_empty() && !may_object && !may_be_pinned;
         let refused = self.commitment.filter(|(_, is_allowed)| !is_allowed);
         Replies {
             refused_bytes: refused.map(|(commitment, _)| commitment.layout().block_bytes()),
@@ -255,7 +277,7 @@ impl Query {
 }
 
 fn is_denial(reply: Reply) -> bool {
-    matches!(reply, Reply::Expired | Reply::NotFound | Reply::Part { .. })
+    matches!(reply, Reply::Expired | Reply::NotFound | Reply::Part { .. } | Reply::Pinned { .. })
 }
 
 /// True if these peers and this node include a signer of every certificate of the epoch. A block needs no

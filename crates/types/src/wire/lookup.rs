@@ -193,8 +193,10 @@ wire_enum! {
         3 => Expired,
         /// It has no chunk.
         4 => NotFound,
-        /// It cannot say: its disk is partly unread, or its own peers have yet to reply.
+        /// It cannot say: its disk is partly unread or is being refilled, or its own peers have yet to reply.
         5 => Unsure,
+        /// Like `Expired` or `NotFound`, but it keeps a record of this validator's pin of the root.
+        6 => Pinned { owner: PublicKey, is_deleted: bool },
     }
 }
 

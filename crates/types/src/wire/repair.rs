@@ -64,6 +64,15 @@ wire_enum! {
         4 => Soon,
         /// Nothing: the list has ended, but the sender may itself lack blocks that a quorum has.
         5 => Unsure,
+        /// Nothing: the list has ended, but the sender may lack blocks of an earlier validator set.
+        6 => Recent,
+    }
+}
+
+impl Sequel {
+    /// True if the sender has given its whole list.
+    pub fn is_end(self) -> bool {
+        matches!(self, Self::End | Self::Unsure | Self::Recent)
     }
 }
 

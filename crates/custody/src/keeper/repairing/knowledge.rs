@@ -6,7 +6,6 @@
 //! and a stream's end all wait for that.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
@@ -41,10 +40,9 @@ pub struct Knowledge {
     stall_at: Time,
     outage_at: Time,
     partitioned_since: Option<Time>,
-    /// The set that was current when this node was last in touch.
-    last_set: Option<Arc<Epoch>>,
-    /// The set from which a partition has cut it off, and since when. A quorum of the next set may all have been cut off too.
-    lost_set: Option<(Arc<Epoch>, Time)>,
+    /// The first slot of each retained set. A set is *lost* since some time if this node was cut off when it ended, or was
+    /// never in touch with it. A quorum of the next set may have lost it too.
+    sets: BTreeMap<Slot, Option<Time>>,
     running: Option<Check>,
     ended: Option<Check>,
     passes_in_tick: usize,
@@ -82,6 +80,11 @@ impl Knowledge {
 
     fn has_checked_since(&self, at: Time) -> bool {
         self.ended.is_some_and(|check| check.since >= at)
+    }
+
+    fn lost_at(&self, cx: &Env, set: &Epoch) -> Option<Time> {
+        let at_first = || set.find(&cx.members.key()).is_none().then_some(Time::ZERO);
+        self.sets.get(&set.first_slot()).copied().unwrap_or_else(at_first)
     }
 
     fn begin_check(&mut self, cx: &Env) {
@@ -129,6 +132,18 @@ impl Repairing {
         Weight::of(cx.quorum.epoch(), sure).includes_honest()
     }
 
+    /// True if the set of slot `from`, or a later one, is lost. A node that relies on its links takes their word for that.
+    fn has_lost_set(&self, cx: &Env, from: Slot) -> bool {
+        let first = cx.members.epoch_of(from).map_or(0, |set| set.first_slot());
+        let past = first..cx.members.current_epoch().first_slot();
+        let mut sets = cx.members.epochs().iter().filter(|it| past.contains(&it.first_slot()));
+        if cx.is_follower() || relies_on_links(cx) {
+            return sets.next().is_some()
+                && !self.blocks.ended_with(Sequel::End).any(|it| cx.is_live(it));
+        }
+        sets.any(|set| self.knowledge.lost_at(cx, set).is_some())
+    }
+
     /// True if readiness waits for the blocks that this peer is listing.
     pub fn awaits_list(&self, cx: &Env, peer: PeerId) -> bool {
         let read_at = self.blocks.completed().get(&peer).copied();
@@ -163,9 +178,8 @@ impl Keeper {
     /// True if this node has the headers that a quorum has, of slot `from` and later.
     pub(crate) fn knows_headers(&self, cx: &Env, from: Slot) -> bool {
         let state = &self.repairing;
-        let first_set = cx.members.epoch_of(from).map_or(0, |set| set.first_slot());
         self.is_in_touch(cx)
-            && state.knowledge.lost_set.as_ref().is_none_or(|it| it.0.first_slot() < first_set)
+            && !state.has_lost_set(cx, from)
             && (state.knowledge.has_checked_since(state.knowledge.gap_at)
                 || state.has_lists(cx, Time::NEVER))
     }
@@ -208,12 +222,11 @@ impl Keeper {
 
     /// What to tell a peer that has had all of this node's list of blocks.
     pub(in crate::keeper) fn end_of_list(&mut self, cx: &mut Cx, peer: PeerId) -> Sequel {
+        let end = if self.repairing.has_lost_set(cx, 0) { Sequel::Recent } else { Sequel::End };
         if !links::is_follower(peer) {
-            let is_sure = self.is_in_touch(cx)
-                && !self.may_lack_blocks()
-                && !cx.members.is_outside()
-                && self.repairing.knowledge.lost_set.is_none();
-            return if is_sure { Sequel::End } else { Sequel::Unsure };
+            let is_sure =
+                self.is_in_touch(cx) && !self.may_lack_blocks() && !cx.members.is_outside();
+            return if is_sure { end } else { Sequel::Unsure };
         }
         if self.may_lack_blocks() {
             // A follower may have no other list to go by.
@@ -229,7 +242,7 @@ impl Keeper {
             }
         }
         self.repairing.knowledge.followers.remove(&peer);
-        Sequel::End
+        end
     }
 
     /// Notes the start or the end of a partition. It must follow every change of the view.
@@ -237,9 +250,9 @@ impl Keeper {
         let state = &mut self.repairing;
         match (state.knowledge.partitioned_since, cx.view.is_partitioned) {
             (None, true) => {
-                let Knowledge { partitioned_since, last_set, lost_set, .. } = &mut state.knowledge;
-                *partitioned_since = Some(cx.now);
-                *lost_set = lost_set.take().or(last_set.take().map(|set| (set, cx.now)));
+                state.knowledge.partitioned_since = Some(cx.now);
+                let current = state.knowledge.sets.entry(cx.members.current_epoch().first_slot());
+                current.and_modify(|lost_at| *lost_at = Some(cx.now));
                 state.knowledge.on_outage(cx.now);
             }
             (Some(since), false) => {
@@ -293,21 +306,21 @@ impl Keeper {
 
     /// A lost set's headers are known again once its own quorum has been read, or peers that have not lost it.
     fn review_lost_set(&mut self, cx: &Cx) {
-        if !self.is_in_touch(cx) {
+        if cx.view.is_partitioned || !self.repairing.knowledge.has_checked() {
             return;
         }
         let (state, current) = (&mut self.repairing, cx.members.current_epoch());
-        let is_found = |(set, since): &(Arc<Epoch>, Time)| {
-            let is_read = |peer| state.blocks.completed().get(&peer) >= Some(since);
-            set.first_slot() >= current.first_slot()
-                || cx.members.epochs().iter().all(|it| it.first_slot() != set.first_slot())
-                || state.has_sure_lists(cx)
-                || (relies_on_links(cx) && state.has_lists(cx, *since))
-                || cx.reaches_quorum(set, is_read)
+        let begun = cx.members.epochs().iter().filter(|it| it.first_slot() <= current.first_slot());
+        let lost_at = |set: &Epoch| {
+            let since = state.knowledge.lost_at(cx, set)?;
+            let is_read = |peer| state.blocks.completed().get(&peer) >= Some(&since);
+            let whole = state.blocks.ended_with(Sequel::End).filter(|&peer| is_read(peer));
+            let is_found = set.first_slot() == current.first_slot()
+                || cx.quorum.includes_honest(&whole.map(|peer| peer.0).collect())
+                || cx.reaches_quorum(set, is_read);
+            (!is_found).then_some(since)
         };
-        if state.knowledge.lost_set.as_ref().is_none_or(is_found) {
-            (state.knowledge.last_set, state.knowledge.lost_set) = (Some(current.clone()), None);
-        }
+        state.knowledge.sets = begun.map(|set| (set.first_slot(), lost_at(set))).collect();
     }
 
     /// Dials one more validator at each tick, once the links have long failed to end a check.

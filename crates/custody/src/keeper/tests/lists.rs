@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use swell_types::Absence;
 use swell_types::wire::Control;
+use swell_types::wire::lookup::Lookup;
 use swell_types::wire::repair::{Repair, Sequel};
 
 use super::*;
@@ -288,4 +289,95 @@ fn a_new_set_does_not_end_the_doubt_about_the_last_ones_blocks() {
     split(&mut net, 0..0);
     assert!(net.run_until(30, |net| knows_headers(net, 6)));
     assert!(net.header(6, root).unwrap().is_some());
+}
+
+#[test]
+fn a_new_set_that_has_not_heard_the_last_denies_none_of_its_blocks() {
+    let mut net = Net::new(6, 1, by_default);
+    net.replace_sets(&[(0, 0..3), (10, 3..6)], false);
+    (3..6).for_each(|node| net.stop(node));
+    let root = published(&mut net, 0..3);
+    net.advance(10);
+    split(&mut net, 0..3);
+    (3..6).for_each(|node| net.start(node));
+    (3..6).for_each(|node| net.wait_until_ready(node));
+    assert!(!net.run_until(30, |net| (3..6).any(|node| net.header(node, root).is_ok())));
+    split(&mut net, 0..0);
+    assert!(net.run_until(30, |net| (3..6).all(|node| knows_headers(net, node))));
+    assert!((3..6).all(|node| net.header(node, root).unwrap().is_some()));
+}
+
+#[test]
+fn a_wiped_node_that_gets_its_set_late_waits_for_that_sets_blocks() {
+    let mut net = Net::new(5, 0, by_default);
+    net.replace_sets(&[(0, 0..4), (10, 0..5)], false);
+    net.advance(20);
+    let root = published(&mut net, 0..5);
+    net.advance(10);
+    let late = net.sets.pop().unwrap();
+    net.wipe(4);
+    net.run(3);
+    (0..4).for_each(|node| net.nodes[node].withholds = true);
+    net.call(4, |custody, now, members| {
+        members.add_epoch(&late);
+        custody.on_chain(now, members);
+    });
+    assert!(!net.run_until(10, |net| is_ready(net, 4)));
+    (0..4).for_each(|node| net.nodes[node].withholds = false);
+    net.wait_until_ready(4);
+    assert!(net.hold([4], root));
+}
+
+#[test]
+fn a_signer_that_is_refilling_its_disk_denies_no_block() {
+    let mut net = Net::new(3, 0, short_slots);
+    let root = expired(&mut net);
+    net.cut(2);
+    net.publish(root, 0..2);
+    net.nodes[0].withholds = true;
+    net.wipe(1);
+    net.run(1);
+    net.cut(0);
+    // Its header would give the block away.
+    net.tamper = |_, ends, message| {
+        if let Control::Lookup { message: Lookup::Found { found } } = message {
+            found.header = None;
+        }
+        ends
+    };
+    net.nodes[2].is_cut_off = false;
+    net.run(5);
+    assert_eq!(absence(&mut net, 2, root), Absence::CatchingUp);
+}
+
+#[test]
+fn a_block_that_was_supplied_again_is_not_expired_while_its_holder_is_down() {
+    for was_asker_down in [false, true] {
+        let mut net = Net::new(4, 0, short_slots);
+        let (root, other) = (expired(&mut net), expired(&mut net));
+        split(&mut net, if was_asker_down { 1..2 } else { 0..0 });
+        net.supply(3, root).unwrap();
+        net.run(2);
+        net.stop(3);
+        split(&mut net, 0..0);
+        net.run(5);
+        assert_eq!(absence(&mut net, 1, root), Absence::CatchingUp);
+        assert_eq!(absence(&mut net, 1, other), Absence::Expired);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a closed slot has gained a block")]
+fn known_issue_w70_a_slot_stays_open_while_its_proposer_is_cut_off() {
+    let mut net = Net::new(4, 0, by_default);
+    net.cut(0);
+    let root = published(&mut net, [0]);
+    net.advance(6);
+    net.run(2);
+    net.input(1, Input::Close(1));
+    let (custody, members) = net.nodes[1].process.as_ref().unwrap();
+    let was_closed = custody.is_closed(net.now, members, 1);
+    net.nodes[0].is_cut_off = false;
+    assert!(net.run_until(30, |net| net.hold([1], root)));
+    assert!(!was_closed, "a closed slot has gained a block");
 }
