@@ -17,7 +17,8 @@
 //! | `downtime` | the blocks that a restarted node has never confirmed |
 //! | `lists` | answering and reading lists |
 //! | `judging` | which listed blocks are kept |
-//! | `supplies` | pins and their records |
+//! | `supplies` | this node's pins and their records |
+//! | `recording` | the records of other validators' pins |
 //! | `handover` | this node's drain |
 //! | `takeover` | the blocks that a draining peer offers |
 //! | `queries` | what others may ask |
@@ -34,6 +35,7 @@ mod judging;
 mod lists;
 mod lost_pins;
 mod queries;
+mod recording;
 mod repairing;
 mod saving;
 mod supplies;
@@ -54,6 +56,7 @@ use self::expiry::Expiry;
 use self::handover::Handover;
 use self::lost_pins::LostPins;
 pub use self::queries::{Facts, Listing};
+use self::recording::Recording;
 use self::repairing::Repairing;
 use self::saving::Saving;
 pub use self::supplies::SupplyError;
@@ -93,6 +96,7 @@ pub struct Keeper {
     on_trust: OnTrust,
     outbox: Outbox,
     records: Records,
+    recording: Recording,
     drain: Drain,
     handover: Handover,
     takeovers: Takeovers,
@@ -123,6 +127,7 @@ impl Keeper {
             on_trust: OnTrust::default(),
             outbox: Outbox::new(u32::from_le_bytes(*session.first_chunk().expect("32 bytes"))),
             records: Records::default(),
+            recording: Recording::default(),
             drain: Drain::default(),
             handover: Handover::default(),
             takeovers: Takeovers::default(),
@@ -222,6 +227,8 @@ impl Keeper {
                 self.downtime.left_in = self.downtime.left_in.and(Some(slot));
             }
             DiskNews::Pins(records) => self.keep_records(cx, &records),
+            DiskNews::PinsSaved(result) => self.on_records_synced(cx, result.is_ok()),
+            DiskNews::PinsUnread(is_unread) => self.records.is_unread = is_unread,
             DiskNews::Draining(state) => self.on_draining_synced(cx, state),
             DiskNews::Saved(id, result) => self.on_saved(cx, id, result.is_ok()),
             DiskNews::Loaded(root, result) => self.on_loaded(cx, root, result),
@@ -231,7 +238,6 @@ impl Keeper {
                 self.expiry.on_unread(cx.now, is_unread);
                 self.dating.is_disk_unread = is_unread;
             }
-            DiskNews::PinsSaved(_) | DiskNews::PinsUnread(_) => {}
             DiskNews::Promised(root, claims) => self.ledger.on_promised(cx.now, root, claims),
             DiskNews::DeletedBefore(slot) => self.expiry.deleted_before = slot,
             DiskNews::Looked => self.on_looked(cx),

@@ -6,16 +6,15 @@ use std::time::Duration;
 use rand::seq::IndexedRandom;
 use swell_codec::{Commitment, Root, Verdict};
 use swell_types::seam::Command;
-use swell_types::wire::repair::Repair;
 use swell_types::{Claim, ClaimKey, FollowerId, PeerId, PinRecord, PublicKey, Slot, Term, Timing};
 
 use super::repairing::Round;
 use super::{Keeper, validator_key};
+use crate::Output;
 use crate::cx::{Cx, LINGER, PRICE_PER_TICK};
 use crate::ledger::{Entry, PINS, longer};
 use crate::pins::{self, Reach};
 use crate::writes::Supply;
-use crate::{DiskJob, Output};
 
 /// The room for supplied blocks: so many for each retained slot, and so many at most.
 const SUPPLIED_PER_SLOT: u64 = 4;
@@ -304,36 +303,6 @@ impl Keeper {
             to_dial.choose_multiple(cx.rng, cx.links.dial_budget.min(KEEPER_DIALS_PER_TICK))
         {
             cx.command(Command::Dial(peer, LINGER));
-        }
-    }
-
-    /// An owner has sent records for this node to keep.
-    pub(super) fn on_pins(
-        &mut self,
-        cx: &mut Cx,
-        peer: PeerId,
-        session: u32,
-        (after, upto): (u64, u64),
-        records: &[PinRecord],
-    ) {
-        let Some(owner) = validator_key(cx, peer) else { return };
-        let owners = cx.quorum.candidates().len();
-        if !records.is_empty() && !self.records.has_room(owner, owners, self.ledger.claim_count()) {
-            return;
-        }
-        let records = Vec::from_iter(records.iter().map(|&record| (owner, record)));
-        self.keep_records(cx, &records);
-        if !records.is_empty() {
-            cx.disk(DiskJob::Pins { records, is_all: false });
-        }
-        let upto = self.records.on_numbers(owner, session, after, upto);
-        cx.answer(peer, Repair::PinsKept { session, upto });
-    }
-
-    pub(super) fn keep_records(&mut self, cx: &Cx, records: &[(PublicKey, PinRecord)]) {
-        let reached = self.expiry.reached.max(cx.frontier());
-        for &record in records {
-            self.records.insert(cx.now, record, reached, &self.ledger.retention);
         }
     }
 

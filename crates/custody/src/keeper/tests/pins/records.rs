@@ -94,3 +94,63 @@ fn keepers_that_move_to_the_front_get_the_records_that_only_a_few_keep() {
         assert!(kept.iter().any(|it| it.1.commitment.root() == root), "{keeper:?}");
     }
 }
+
+#[test]
+fn a_node_is_not_ready_until_keepers_have_its_records_on_their_disks() {
+    for is_own_block in [false, true] {
+        let mut net = Net::new(4, 0, by_default);
+        let root = supplied(&mut net, [1]);
+        net.run(10);
+        (1..4).for_each(|keeper| net.nodes[keeper].disk.is_full = true);
+        net.publish(root, is_own_block.then_some(0));
+        net.supply(0, root).unwrap();
+        net.run(6);
+        assert!(!net.run_until(60, |net| is_ready(net, 0)), "{is_own_block}");
+        (1..4).for_each(|keeper| net.nodes[keeper].disk.is_full = false);
+        net.wait_until_ready(0);
+        net.stop(0);
+        (1..4).for_each(|keeper| net.restart(keeper));
+        net.wipe(0);
+        net.wait_until_ready(0);
+        assert!(net.hold([0], root));
+    }
+}
+
+#[test]
+fn a_full_keeper_drops_no_record_that_it_has_acknowledged() {
+    let mut net = Net::new(2, 0, by_default);
+    let first = supplied(&mut net, [0, 1]);
+    net.run(10);
+    let term = Term { slot: Some(2), left_ms: 600_000 };
+    for message in 0..10_000u32 {
+        let record = |nth: u32| {
+            let tree = *blake3::hash(&(14 * message + nth).to_le_bytes()).as_bytes();
+            let commitment = swell_codec::Commitment::new(100, tree).unwrap();
+            PinRecord { commitment, tag: [0; 16], term }
+        };
+        let records = List((0..14).map(record).collect());
+        net.send(0, 1, Repair::Pins { session: 0, after: 0, upto: 0, records });
+    }
+    net.pause(std::time::Duration::from_secs(60));
+    net.stop(0);
+    net.run(1);
+    let kept = &net.nodes[1].disk.pins;
+    assert!(kept.len() < 140_000 && kept.iter().any(|it| it.1.commitment.root() == first));
+}
+
+#[test]
+fn a_keeper_that_cannot_read_its_records_does_not_say_that_it_has_none() {
+    let mut net = Net::new(2, 0, by_default);
+    let root = supplied(&mut net, [0, 1]);
+    net.run(10);
+    net.stop(0);
+    let records = std::mem::take(&mut net.nodes[1].disk.pins);
+    net.restart(1);
+    let tell = |net: &mut Net, news| net.input(1, crate::Input::Disk(news));
+    tell(&mut net, crate::DiskNews::PinsUnread(true));
+    net.wipe(0);
+    net.run(4);
+    tell(&mut net, crate::DiskNews::Pins(records));
+    tell(&mut net, crate::DiskNews::PinsUnread(false));
+    assert_ready_with(&mut net, &[root]);
+}
