@@ -39,8 +39,8 @@ pub enum Error {
     /// The node left the validator set over a retention ago, so it does not keep a block that the chain hands over.
     /// It is transient, since the node may only lack a later set that has its key.
     #[error(
-        "this node left the validator set over a retention ago, so no validator could fetch the \
-         block; supply it at a validator, or give this node a set that has its key"
+        "this node has left the validator set, so validators could not fetch the block for a whole \
+         retention; supply it at a validator, or give this node a set that has its key"
     )]
     LeftSet,
     /// A drain has not ended in time, and still waits for these roots. The node goes on draining.

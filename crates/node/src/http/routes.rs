@@ -278,7 +278,7 @@ pub async fn set_proposer(
         (status = 200, body = Supplied),
         (status = 409, body = Problem, description = "The node holds too many supplied blocks, or is `draining`. Peers that wanted this one still get it"),
         (status = 413, body = Problem, description = "The block is too large"),
-        (status = 503, body = Problem, description = "`standby`: another node runs with this key; or `left_set`: this node left the validator set over a retention ago"),
+        (status = 503, body = Problem, description = "`standby`: another node runs with this key; or `left_set`: this node has left the validator set"),
         (status = 507, body = Problem, description = "It could not be saved"),
     )
 )]
