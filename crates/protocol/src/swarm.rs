@@ -160,6 +160,10 @@ impl Engine for Swarm {
                 self.live.handle(now, input);
                 self.release_items();
             }
+            Input::Live(input @ live::Input::Publish(slot, _)) if self.has_forgotten_turn(slot) => {
+                self.handle(now, Input::Proposer(slot, self.key()));
+                self.live.handle(now, input);
+            }
             Input::Live(input) => self.live.handle(now, input),
             Input::Slot(slot) => {
                 let has_changed = self.live.begin_slot(now, slot);

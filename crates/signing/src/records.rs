@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use swell_types::quorum::SMALL_SET;
 use swell_types::wire::signing::MAX_SPANS;
 use swell_types::{ClaimKey, Header, Membership, PublicKey, Slot, Span, Time};
 
@@ -63,6 +64,19 @@ impl Records {
     /// A block has not arrived, so custody may not have saved its header.
     pub fn on_late_block(&mut self, now: Time) {
         self.save_within(now, URGENT_SAVE);
+    }
+
+    /// A block is still on its way, and custody saves its header only with its chunks. A small record costs
+    /// little beside such a block, and is written at once.
+    pub fn on_arriving_block(&mut self, now: Time) {
+        if self.spans.len() <= SMALL_SET {
+            self.save_within(now, Duration::ZERO);
+        }
+    }
+
+    /// All spans, if the disk lacks any.
+    pub fn unsaved(&self) -> Option<Vec<Span>> {
+        self.unsaved.map(|_| self.all())
     }
 
     fn save_within(&mut self, now: Time, delay: Duration) {

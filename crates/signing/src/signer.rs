@@ -496,6 +496,11 @@ impl Signer {
         self.witness.records.needed_to_delete(claims)
     }
 
+    /// The spans that must be written if the process is to stop now.
+    pub fn unsaved_spans(&self) -> Option<Vec<Span>> {
+        self.witness.records.unsaved()
+    }
+
     /// The next thing to do.
     pub fn poll_output(&mut self) -> Option<Output> {
         self.outputs.pop_front()

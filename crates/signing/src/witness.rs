@@ -162,6 +162,9 @@ impl Witness {
         for link in links.all.iter().filter(|link| link.is_live) {
             self.link_times.entry(link.peer).or_insert(cx.now..cx.now).end = cx.now;
         }
+        if !links.arriving.is_empty() {
+            self.records.on_arriving_block(cx.now);
+        }
         cx.outputs.extend(self.records.take_due(cx.now, cx.members).map(crate::Output::Witnessed));
     }
 }

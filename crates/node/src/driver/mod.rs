@@ -107,6 +107,9 @@ impl Driver {
             }
         }
         self.now = self.clock.now();
+        if let Some(spans) = self.swarm().unsaved_spans() {
+            self.store().witness(spans);
+        }
         self.disk.submit(self.now.time, DiskJob::Age(Duration::ZERO));
         self.transport.close_all(self.now);
         let mut store = self.disk.store().clone();

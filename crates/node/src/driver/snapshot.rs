@@ -43,6 +43,10 @@ const REFILLING: &str = "this node is fetching the custody that it lacks; swell 
 const STANDBY: &str = "another node is running with this key, so this one stands by and signs nothing; \
     it takes over if that node stops, so stop one of them unless this is a spare";
 
+/// What they say of a process that may not sign its coming turns.
+const WITHHOLDING: &str = "another process with this key may have signed this node's coming turns; \
+    it is ready once those have passed and, if it has a spare, it reaches most of the other validators";
+
 /// What they say of a node that is being drained.
 const DRAINING: &str = "this node is draining, and confirms nothing new; wipe its disk once swell drain \
     succeeds, or run swell drain --cancel";
@@ -70,6 +74,7 @@ impl Driver {
             (self.store().lasting_fault().is_some(), FAULTY_FILE),
             (swarm.is_disk_slow(), SLOW_DISK),
             (swarm.is_caught_up() && swarm.is_refilling(), REFILLING),
+            (swarm.withholds_turns(), WITHHOLDING),
         ];
         causes.into_iter().find_map(|(applies, cause)| applies.then_some(cause))
     }

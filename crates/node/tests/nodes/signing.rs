@@ -124,3 +124,52 @@ async fn the_last_of_several_validators_does_not_sign_the_slot_in_which_it_start
     let refused = node.publish(500, block(1, 1000)).await.map(drop);
     assert!(matches!(refused, Err(Error::Refused(PublishError::CatchingUp))), "{refused:?}");
 }
+
+#[tokio::test]
+async fn a_block_can_be_published_again_after_a_restart_has_forgotten_whose_turn_it_was() {
+    let cluster = Cluster::new(3);
+    let set = || Cluster::set(0, &cluster.validators).taking(swell_node::Turns::Told);
+    let start = |index| cluster.builder_in(index, set()).start().unwrap();
+    let mut nodes = [0, 1, 2].map(start);
+    advance(&nodes, 5).await;
+    for node in &nodes {
+        node.set_proposer(5, key(0).public()).await.unwrap();
+    }
+    ready(&nodes).await;
+    let root = nodes[0].publish(5, block(1, 1000)).await.unwrap().root();
+    assert_everywhere(&nodes, root, &block(1, 1000)).await;
+    nodes[0].shutdown().await;
+    nodes[0] = start(0);
+    advance(&nodes, 6).await;
+    ready(&nodes).await;
+    let refusal = nodes[0].publish(5, block(2, 1000)).await.err();
+    assert!(
+        matches!(refusal, Some(Error::Refused(PublishError::AlreadySigned(..)))),
+        "{refusal:?}"
+    );
+    let again = nodes[0].publish(5, block(1, 1000)).await.unwrap();
+    again.dispersed(crate::common::PATIENCE).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_witness_that_stops_keeps_a_header_that_its_custody_lacks() {
+    let cluster = Cluster::new(2);
+    let nodes = cluster.start().await;
+    let root = nodes[0].publish(0, block(1, 1000)).await.unwrap().root();
+    assert_everywhere(&nodes, root, &block(1, 1000)).await;
+    for node in &nodes {
+        node.shutdown().await;
+    }
+    std::fs::remove_dir_all(cluster.data_dir(0)).unwrap();
+    for file in std::fs::read_dir(cluster.data_dir(1)).unwrap().map(Result::unwrap) {
+        if file.file_name().to_string_lossy().contains("custody") {
+            std::fs::remove_file(file.path()).unwrap();
+        }
+    }
+    let nodes = cluster.start().await;
+    let refusal = nodes[0].publish(0, block(2, 1000)).await.err();
+    assert!(
+        matches!(refusal, Some(Error::Refused(PublishError::AlreadySigned(..)))),
+        "{refusal:?}"
+    );
+}

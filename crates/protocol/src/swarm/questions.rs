@@ -124,7 +124,7 @@ impl Swarm {
         let is_on_time = members.is_time_for(slot) || (is_retained && signed.is_some());
         if bytes > max {
             Err(PublishError::TooLarge { bytes, max })
-        } else if !self.is_proposer(slot) {
+        } else if !self.is_proposer(slot) && !self.has_forgotten_turn(slot) {
             Err(PublishError::OutOfTurn(slot))
         } else if self.signer.is_standby(now) {
             Err(PublishError::Standby)
@@ -148,6 +148,24 @@ impl Swarm {
             }
             self.signer.may_sign(now, members, slot, root)
         }
+    }
+
+    /// True if this node has signed a slot whose proposer the chain named only to an earlier process.
+    pub(super) fn has_forgotten_turn(&self, slot: Slot) -> bool {
+        self.signed(slot).is_some()
+            && slot >= self.members().oldest_slot()
+            && !self.is_proposer(slot)
+            && self.may_name_proposer(slot, self.key()).is_ok()
+    }
+
+    /// The spans of validators' signatures that the disk must be given if the process is to stop now.
+    pub fn unsaved_spans(&self) -> Option<Vec<swell_types::Span>> {
+        self.signer.unsaved_spans()
+    }
+
+    /// True if this node has heard its peers, and still may not sign its turns.
+    pub fn withholds_turns(&self) -> bool {
+        self.signer.has_evidence(self.now) && !self.signer.is_ready(self.now, self.members())
     }
 
     /// The root that this node is known to have signed for a slot.

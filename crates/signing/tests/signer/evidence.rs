@@ -203,3 +203,13 @@ fn a_sole_validator_that_has_had_peers_refuses_the_slots_that_it_could_have_sign
         assert!(net.signs(5050));
     }
 }
+
+#[test]
+fn the_span_of_a_block_that_is_still_on_its_way_is_saved_at_the_next_tick() {
+    let mut net = Net::new(4);
+    net.show(10, [1]);
+    let header = *net.header(0, 10);
+    net.report(1, Report::Tick(Links { arriving: vec![header.id().root], ..Links::default() }));
+    net.deliver(1);
+    assert_eq!(net.nodes[1].disk, [[header; 2]]);
+}
