@@ -172,6 +172,9 @@ impl Custody {
         if is_superseded && (now < self.sets_settle_at || !view.is_sure_of_set(members)) {
             return Err(Absence::CatchingUp);
         }
+        if facts.header.is_none() && keeper.doubts_root(&self.env(now, members), root) {
+            return Err(Absence::CatchingUp);
+        }
         // A leap of the slot hides no header that is later than the current slot.
         let is_current = facts.header.is_some_and(|header| header.slot >= members.slot());
         if !(is_current
@@ -204,6 +207,12 @@ impl Custody {
     pub fn is_closed(&self, now: Time, members: &Membership, slot: Slot) -> bool {
         let passed_at = self.parts.monitor.passed_at(members, slot);
         self.keeper().is_closed(&self.env(now, members), slot, passed_at)
+    }
+
+    /// True if a past slot has a header that this node can neither accept nor rule out. An [`Input::Close`] may settle that.
+    pub fn doubts_slot(&self, now: Time, members: &Membership, slot: Slot) -> bool {
+        let is_closed = self.is_closed(now, members, slot);
+        self.keeper().doubts_slot(&self.env(now, members), slot, is_closed)
     }
 
     /// True if a question of this time must wait for an [`Input::Check`].

@@ -10,6 +10,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use swell_codec::Root;
 use swell_types::quorum::{self, Weight};
 use swell_types::seam::Command;
 use swell_types::{Claim, ClaimKey, Dropped, Epoch, Header, PeerId, Slot};
@@ -18,7 +19,7 @@ use super::Keeper;
 use super::headers::claim_room;
 use super::repairing::Round;
 use super::supplies::weight;
-use crate::cx::Cx;
+use crate::cx::{Cx, Env};
 use crate::repair::{Candidate, Fate};
 use crate::view::MAX_LEAD_RETENTIONS;
 
@@ -169,6 +170,44 @@ impl Keeper {
             self.review(cx, root);
         }
         has_room
+    }
+
+    /// True if a past slot may have a certified block that this node cannot list. `is_closed` says that peers'
+    /// lists have been read since the slot ended.
+    pub(crate) fn doubts_slot(&self, cx: &Env, slot: Slot, is_closed: bool) -> bool {
+        let mut candidates = self.candidates.iter().filter(|it| it.header.slot == slot);
+        (cx.members.is_untold(slot) || cx.members.proposers(slot).is_empty())
+            && candidates.any(|it| self.doubts(cx, it, is_closed))
+    }
+
+    /// True if a root may have a certified block whose header this node cannot give.
+    pub(crate) fn doubts_root(&self, cx: &Env, root: Root) -> bool {
+        let latest = self.candidates.latest(root).and_then(|header| self.candidates.get(&header));
+        latest.is_some_and(|it| self.doubts(cx, it, true))
+    }
+
+    /// A header whose turn this node was never told is in doubt until enough peers list it, or a quorum does not.
+    fn doubts(&self, cx: &Env, candidate: &Candidate, is_closed: bool) -> bool {
+        let (block, members) = (candidate.header.id(), cx.members);
+        let is_unjudged = block.slot < *members.live_slots().start()
+            && members.schedule_of(block.slot).is_some()
+            && members.has_slot(block.slot, &block.proposer).is_none()
+            && self.ledger.retention.is_owed(cx.now, Some(block.slot), candidate.owed_until)
+            && self.ledger.get(block.root).and_then(|entry| entry.accepted(block)).is_none();
+        let lacks_it = |peer: PeerId| {
+            self.repairing.blocks.completed().contains_key(&peer)
+                && !candidate.listers.contains(peer.0)
+        };
+        let is_denied = || match () {
+            // One honest upstream is enough, and it may be the one that lists the header.
+            _ if cx.is_follower() => false,
+            _ if members.is_out_of_reach() || members.is_outside() => {
+                let lacking = cx.live_peers().filter(|&it| lacks_it(it)).count();
+                Weight::by_count(lacking, cx.live_peers().count()).is_quorum()
+            }
+            _ => cx.reaches_quorum(cx.quorum.epoch(), lacks_it),
+        };
+        is_unjudged && !(is_closed && (candidate.listers.is_empty() || is_denied()))
     }
 
     /// Accepts the header of a copy that has rested on too few peers' word, if there is one.

@@ -79,7 +79,9 @@ impl Driver {
             Age::Open
         } else if self.swarm().is_slot_expired(slot, true) {
             Age::Expired
-        } else if header.is_some() || self.swarm().is_closed(slot) {
+        } else if header.is_some()
+            || (self.swarm().is_closed(slot) && !self.swarm().doubts_slot(slot))
+        {
             Age::Over
         } else {
             self.handle(custody::Input::Close(slot));

@@ -71,6 +71,10 @@ impl Node {
 }
 
 fn list(driver: &mut Driver, slot: Slot) -> Result<Option<SlotBlocks>, Error> {
+    if driver.swarm().doubts_slot(slot) && !driver.swarm().is_slot_expired(slot, false) {
+        driver.handle(swell_protocol::custody::Input::Close(slot));
+        return Err(Error::CatchingUp);
+    }
     let is_current = driver.knows_headers(slot);
     let (swarm, members) = (driver.swarm(), driver.swarm().live().members());
     let (proposers, rows) = (members.proposers(slot), swarm.slot_blocks(slot));

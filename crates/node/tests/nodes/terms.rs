@@ -105,3 +105,15 @@ async fn a_raised_retention_leaves_a_deleted_block_expired() {
     eventually(async || get().await.is_some()).await;
     assert_eq!(get().await, Some(Outcome::Expired));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slot_whose_blocks_repair_no_longer_takes_has_expired() {
+    let cluster = Cluster::new(4);
+    let start = |index| cluster.builder(index).retained_slots(100).start().unwrap();
+    let mut nodes = Vec::from_iter((0..3).map(start));
+    saved(&nodes, 5000).await;
+    advance(&nodes, 102).await;
+    nodes.push(cluster.builder(3).retained_slots(100).slot(102).start().unwrap());
+    advance(&nodes, 102).await;
+    assert_eq!(listed(&nodes[3]).await, None);
+}

@@ -307,6 +307,11 @@ impl Swarm {
         self.custody.is_closed(self.now, self.members(), slot)
     }
 
+    /// True if a past slot has a header that this node can neither accept nor rule out.
+    pub fn doubts_slot(&self, slot: Slot) -> bool {
+        self.custody.doubts_slot(self.now, self.members(), slot)
+    }
+
     /// True if this node hears of blocks only from lists, and has read none since this time.
     pub fn needs_check(&self, asked_at: Time) -> bool {
         self.custody.needs_check(self.now, self.members(), asked_at)

@@ -51,6 +51,13 @@ fn named_and_published(net: &mut Net, to: std::ops::Range<usize>) -> Root {
     published(net, to)
 }
 
+fn give_lane(net: &mut Net, node: usize, root: Root) {
+    let (block, members) = (&net.blocks[&root], &net.nodes[node].process.as_ref().unwrap().1);
+    let lane = members.duty(net.slot, block.commitment().layout());
+    let chunks = lane.iter().map(|index| block.chunk(index)).collect();
+    net.report(node, Report::Chunks(block.commitment(), chunks));
+}
+
 /// Node 3 also lists the first block, under a header of its own for this slot.
 fn lists_for<const SLOT: Slot>(
     net: &Net,
@@ -216,6 +223,20 @@ fn a_liars_header_for_an_unnamed_round_is_not_passed_on_and_delays_no_answer() {
 }
 
 #[test]
+fn a_header_that_too_few_can_vouch_for_is_not_denied() {
+    let mut net = without_schedule(4);
+    [2, 3].into_iter().for_each(|node| net.stop(node));
+    let root = named_and_published(&mut net, 0..2);
+    net.advance(10);
+    net.stop(0);
+    [2, 3].into_iter().for_each(|node| net.start(node));
+    net.run(30);
+    assert_eq!(slot_of(&net, 3, root), Err(Absence::CatchingUp));
+    net.start(0);
+    assert!(net.run_until(30, |net| slot_of(net, 3, root) == Ok(Some(1))));
+}
+
+#[test]
 fn a_late_set_voids_the_header_of_a_named_proposer_that_it_removes() {
     let mut net = without_schedule(5);
     let root = named_and_published(&mut net, 0..5);
@@ -242,11 +263,7 @@ fn a_node_whose_chain_stalls_raises_every_verdict() {
     }
     (2..=net.slot).for_each(|slot| net.tell(39, slot));
     // Its lane comes at once, so it needs no verdict for that.
-    for block in net.blocks.clone().into_values() {
-        let lane = net.nodes[39].process.as_ref().unwrap().1.duty(2, block.commitment().layout());
-        let chunks = lane.iter().map(|index| block.chunk(index)).collect();
-        net.report(39, Report::Chunks(block.commitment(), chunks));
-    }
+    net.blocks.clone().into_keys().for_each(|root| give_lane(&mut net, 39, root));
     net.run(20);
     assert_eq!(available(&net, 39), 12);
 }
@@ -280,4 +297,62 @@ fn a_restart_keeps_both_headers_of_an_equivocator() {
     net.restart(1);
     net.wait_until_ready(1);
     assert_eq!(net.header(1, unsent), Ok(Some(*rival)));
+}
+
+fn roots_in(net: &Net, node: usize, slot: Slot) -> Vec<Root> {
+    let members = &net.nodes[node].process.as_ref().unwrap().1;
+    net.keeper(node).blocks(None, Some(slot), 9, members).iter().map(|row| row.1.root).collect()
+}
+
+#[test]
+fn a_third_root_that_is_kept_has_its_verdict() {
+    let mut net = Net::new(4, 0, by_default);
+    net.stop(0);
+    net.stop(3);
+    let third = published(&mut net, [2]);
+    (0..2).for_each(|_| _ = published(&mut net, [1]));
+    assert!(net.run_until(30, |net| net.hold([1], third)));
+    assert!(roots_in(&net, 1, 1).contains(&third) && available(&net, 1) == 3);
+}
+
+#[test]
+fn a_copy_is_listed_if_it_is_over_the_limit_or_its_set_comes_late() {
+    let mut net = Net::new(4, 0, |config| {
+        let seeds = [2_usize, 3].map(|node| *blake3::hash(&node.to_le_bytes()).as_bytes());
+        let lower = seeds.map(|seed| swell_types::SecretKey::from_bytes(seed).public());
+        config.max_block_bytes = if lower.contains(&config.key.public()) { 1000 } else { 9000 };
+    });
+    let (large, late) = (net.block(5000), net.block(100));
+    net.publish(large, 0..2);
+    let turns = Arc::new(Listed(vec![1]));
+    let set = Arc::new(net.sets[0].next(2, net.epoch.roster().clone(), [1; 32], turns));
+    let give_set = |net: &mut Net, node| {
+        net.call(node, |custody, now, members| {
+            members.add_epoch(&set);
+            custody.on_chain(now, members);
+        });
+    };
+    (0..3).for_each(|node| give_set(&mut net, node));
+    net.advance(1);
+    net.publish_by(1, late, 0..3);
+    net.run(200);
+    give_set(&mut net, 3);
+    assert_eq!([roots_in(&net, 3, 1), roots_in(&net, 3, 2)], [[large], [late]]);
+}
+
+#[test]
+fn a_node_that_has_only_its_lane_signs_when_asked() {
+    let mut net = Net::new(40, 0, by_default);
+    net.stop(39);
+    let root = net.block(200_000);
+    net.publish(root, 0..39);
+    let header = Checked::sign(&net.config(0), 1, net.commitment(root));
+    net.advance(10);
+    net.start(39);
+    net.report(39, Report::Header(Box::new(header)));
+    give_lane(&mut net, 39, root);
+    net.wait_until_ready(39);
+    assert!(!net.hold([39], root));
+    net.report(39, Report::ReceiptWanted { block: header.id(), is_overdue: false });
+    assert!(net.run_until(5, |net| net.nodes[39].receipts == [header.id()]));
 }
