@@ -6,7 +6,7 @@ use std::fmt::Debug;
 use bytes::Bytes;
 use swell_fuzz::bytes_of;
 use swell_protocol::wire::signing::TwinFrame;
-use swell_protocol::wire::{Control, Field};
+use swell_protocol::wire::{Control, Field, Spare};
 use swell_protocol::{Claim, PinRecord};
 
 fn check<T: Field + Debug + PartialEq>(bytes: &Bytes) {
@@ -21,6 +21,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let bytes = Bytes::copy_from_slice(bytes);
     check::<Control>(&bytes);
     check::<TwinFrame>(&bytes);
+    check::<Spare>(&bytes);
     check::<Claim>(&bytes);
     check::<PinRecord>(&bytes);
 });

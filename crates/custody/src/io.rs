@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use swell_codec::{Encoded, Root};
 use swell_types::seam::Command;
-use swell_types::{Answer, Event, Slot, Time};
+use swell_types::wire::Spare;
+use swell_types::{Answer, Event, PeerId, Slot, Time};
 
 use crate::disk::{DiskJob, DiskNews};
 use crate::keeper::SupplyError;
@@ -24,6 +25,10 @@ pub enum Input {
     Supply(Arc<Encoded>),
     /// Begin or cancel a drain.
     Drain(bool),
+    /// Says at each tick whether this process has yielded to another with its key.
+    Standby(bool),
+    /// A message on a connection that is set aside, since the process at one end is on standby.
+    Spare(PeerId, Box<Spare>),
     /// News from the disk.
     Disk(DiskNews),
 }
@@ -33,6 +38,8 @@ pub enum Input {
 pub enum Output {
     /// For the live path.
     Live(Command),
+    /// Send this on the connection to a peer that is set aside, or with `None` to all that stand by at this node.
+    Spare(Option<PeerId>, Box<Spare>),
     /// For the disk.
     Disk(DiskJob),
     /// The validator sets that custody still needs.

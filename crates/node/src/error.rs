@@ -36,7 +36,7 @@ pub enum Error {
     /// The node is draining, so it does not keep a block that the chain hands over.
     #[error("this node is draining, and confirms nothing; use another node, or cancel the drain")]
     Draining,
-    /// The node left the validator set over a retention ago, so it does not keep a block that the chain hands over.
+    /// The node has left the validator set, so it does not keep a block that the chain hands over.
     /// It is transient, since the node may only lack a later set that has its key.
     #[error(
         "this node has left the validator set, so validators could not fetch the block for a whole \

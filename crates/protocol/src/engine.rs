@@ -107,6 +107,8 @@ pub enum Output {
     Missed(Slot),
     /// Send a beacon to this peer, outside its link.
     Beacon(PeerId, Box<Beacon>),
+    /// As [`custody::Output::Spare`].
+    Spare(Option<PeerId>, Box<swell_types::wire::Spare>),
     /// The outcome of [`Supply`](custody::Input::Supply).
     Supplied(Root, Result<(), custody::SupplyError>),
     /// The supplies of this root that have succeeded may be answered.

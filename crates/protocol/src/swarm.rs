@@ -70,6 +70,8 @@ impl Swarm {
             } else if let Some(event) = self.live.poll_event() {
                 self.outputs.push_back(Output::Event(event));
             } else if std::mem::take(&mut has_ticked) {
+                let standby = custody::Input::Standby(self.is_standby());
+                self.custody.handle(self.now, self.live.members(), standby);
                 self.release_items();
             } else {
                 return;
@@ -127,6 +129,7 @@ impl Swarm {
                 Output::Supplied(root, Err(custody::SupplyError::Standby))
             }
             custody::Output::Supplied(root, result) => Output::Supplied(root, result),
+            custody::Output::Spare(to, message) => Output::Spare(to, message),
             custody::Output::Recorded(root) => Output::Recorded(root),
             custody::Output::Answer(root, answer) => Output::Answer(root, answer),
             custody::Output::Event(event) => Output::Event(event),

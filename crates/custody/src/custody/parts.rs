@@ -83,6 +83,8 @@ impl Parts {
                 self.keeper.supply(cx, Supply { block, askers });
             }
             Input::Drain(is_draining) => self.keeper.set_draining(cx, is_draining),
+            Input::Standby(is_standby) => self.keeper.set_standby(is_standby),
+            Input::Spare(peer, message) => self.keeper.on_spare(cx, peer, *message),
             Input::Disk(news) => {
                 let running = self.keeper.fetch_count();
                 self.keeper.on_disk(cx, news);
@@ -232,6 +234,7 @@ impl Parts {
                 Output::Live(Command::Lend(ref block, _)) => {
                     self.announce_block(cx, block.commitment());
                 }
+                Output::Event(Event::Wanted(root)) => self.keeper.ask_spares(cx, root),
                 Output::Answer(root, _) => {
                     self.end_client(root);
                     self.update_fetch(cx, root);

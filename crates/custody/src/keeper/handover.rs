@@ -53,6 +53,8 @@ pub(super) struct Handover {
     skips_round: bool,
     /// True once this process has ended a round.
     has_listed: bool,
+    /// A process on standby can read no lists. What else its key has confirmed is its twin's to keep.
+    is_standby: bool,
 }
 
 /// True if the set in force may be one that this node was not given.
@@ -132,15 +134,15 @@ impl Keeper {
     /// True while all that this node has confirmed is freshly confirmed elsewhere, or has expired. The disk may be
     /// an old copy, so only the peers' lists show all that this key has confirmed.
     pub fn is_safe_to_wipe(&self) -> bool {
-        self.is_drained() && (self.repairing.round != Round::Listing || self.handover.skips_round)
-    }
-
-    /// True while that holds of all that this disk shows.
-    pub fn is_drained(&self) -> bool {
         self.drain.is_on()
             && self.handover.flag == Flag::Synced
             && self.drain.open().next().is_none()
             && !self.is_unread()
+            && (self.repairing.round != Round::Listing || self.handover.skips_round)
+    }
+
+    pub(crate) fn set_standby(&mut self, is_standby: bool) {
+        self.handover.is_standby = is_standby;
     }
 
     /// Stops waiting for the parts of blocks that repair has sought in vain, and that have been `lost` since a time.
@@ -176,6 +178,7 @@ impl Keeper {
         state.skips_round = !cx.is_follower()
             && (cx.view.has_left
                 || cx.members.me().is_none()
+                || state.is_standby
                 || (state.has_listed && cx.view.is_partitioned)
                 || (cx.view.is_behind(cx.members) && self.repairing.has_lists(cx, Time::ZERO)));
         let silent = self.drain.confirmers().filter(|&peer| !cx.is_live(peer));

@@ -21,6 +21,7 @@
 //! | `recording` | the records of other validators' pins |
 //! | `handover` | this node's drain |
 //! | `takeover` | the blocks that a draining peer offers |
+//! | `spares` | the blocks of a process on standby |
 //! | `queries` | what others may ask |
 
 mod dating;
@@ -38,6 +39,7 @@ mod queries;
 mod recording;
 mod repairing;
 mod saving;
+mod spares;
 mod supplies;
 mod takeover;
 
@@ -59,6 +61,7 @@ pub use self::queries::{Facts, Listing};
 use self::recording::Recording;
 use self::repairing::Repairing;
 use self::saving::Saving;
+use self::spares::Spares;
 pub use self::supplies::SupplyError;
 use self::takeover::Takeovers;
 use crate::DiskNews;
@@ -100,6 +103,7 @@ pub struct Keeper {
     drain: Drain,
     handover: Handover,
     takeovers: Takeovers,
+    spares: Spares,
 }
 
 /// A peer's key, if both ends of its link are validators.
@@ -131,6 +135,7 @@ impl Keeper {
             drain: Drain::default(),
             handover: Handover::default(),
             takeovers: Takeovers::default(),
+            spares: Spares::default(),
         }
     }
 
@@ -153,6 +158,7 @@ impl Keeper {
                 self.tick_pins(cx);
                 self.tick_drain(cx);
                 self.tick_takeovers(cx);
+                self.tick_spares(cx);
             }
             Report::Message(peer, message) => match &**message {
                 Control::Repair { message } => self.on_message(cx, *peer, message),

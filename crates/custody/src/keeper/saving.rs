@@ -33,9 +33,16 @@ pub(super) enum AfterLook {
     Confirmation(PeerId, Nonce, Vec<(Root, Term)>),
 }
 
-/// The chunks that a read asks of the disk. If the live path waits for it, those that came from the buffer follow.
-/// Otherwise it checks a block that a peer has offered.
-type Read = (IndexSet, Option<Vec<Chunk>>);
+/// Who waits for a read.
+#[derive(Clone, Debug)]
+pub(super) enum Reader {
+    /// The live path, which also gets these chunks from the buffer.
+    Live(Vec<Chunk>),
+    /// A peer that drains, and has offered the block.
+    Drainer,
+    /// A peer of this process, which is on standby.
+    Relay(PeerId),
+}
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Saving {
@@ -47,7 +54,8 @@ pub(super) struct Saving {
     failed: VecDeque<Root>,
     /// What the live path has been told that it can read.
     offered: BTreeMap<Root, (Commitment, IndexSet)>,
-    reads: BTreeMap<Root, VecDeque<Read>>,
+    /// For each read under way, the chunks that it asks of the disk.
+    reads: BTreeMap<Root, VecDeque<(IndexSet, Reader)>>,
     /// What waits for the look that is under way, and for the next.
     looking: Vec<AfterLook>,
     next_look: Vec<AfterLook>,
@@ -386,18 +394,12 @@ impl Keeper {
         if rest.is_empty() {
             return cx.command(Command::Read(root, Ok(Pieces::from_iter(buffered))));
         }
-        self.read(cx, root, rest, Some(buffered));
+        self.read(cx, root, rest, Reader::Live(buffered));
     }
 
-    pub(super) fn read(
-        &mut self,
-        cx: &mut Cx,
-        root: Root,
-        chunks: IndexSet,
-        buffered: Option<Vec<Chunk>>,
-    ) {
+    pub(super) fn read(&mut self, cx: &mut Cx, root: Root, chunks: IndexSet, reader: Reader) {
         let reads = self.saving.reads.entry(root).or_default();
-        reads.push_back((chunks.clone(), buffered));
+        reads.push_back((chunks.clone(), reader));
         // An answer names only its root, so a second read waits for the first.
         if reads.len() == 1 {
             cx.disk(DiskJob::Load(root, chunks));
@@ -406,7 +408,7 @@ impl Keeper {
 
     pub(super) fn on_loaded(&mut self, cx: &mut Cx, root: Root, result: Result<Pieces, DiskError>) {
         let mut reads = self.saving.reads.remove(&root).unwrap_or_default();
-        let Some((asked, buffered)) = reads.pop_front() else { return };
+        let Some((asked, reader)) = reads.pop_front() else { return };
         if let Some((next, _)) = reads.front() {
             cx.disk(DiskJob::Load(root, next.clone()));
             self.saving.reads.insert(root, reads);
@@ -418,12 +420,17 @@ impl Keeper {
             }
             Err(_) => cx.command(Command::Incident(Incident::LoadFailed)),
         }
-        let Some(buffered) = buffered else {
-            let is_sound = result.is_ok_and(|it| it.chunks.len() == asked.len() as usize);
-            return self.on_offered_read(cx, root, is_sound);
-        };
-        let result = result.map(|pieces| pieces.chunks.into_iter().chain(buffered).collect());
-        cx.command(Command::Read(root, result));
+        match reader {
+            Reader::Live(buffered) => {
+                let result = result.map(|it| it.chunks.into_iter().chain(buffered).collect());
+                cx.command(Command::Read(root, result));
+            }
+            Reader::Drainer => {
+                let is_sound = result.is_ok_and(|it| it.chunks.len() == asked.len() as usize);
+                self.on_offered_read(cx, root, is_sound);
+            }
+            Reader::Relay(peer) => self.on_wanted_read(cx, peer, &result.unwrap_or_default()),
+        }
     }
 
     pub(super) fn on_restored(&mut self, cx: &mut Cx, restored: Restored) {

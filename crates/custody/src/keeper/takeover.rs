@@ -12,7 +12,7 @@ use swell_types::wire::repair::{Repair, confirmation};
 use swell_types::{Claim, ClaimKey, PeerId, PublicKey, Term, Time};
 
 use super::handover::{last_slot_kept, may_lack_set};
-use super::saving::AfterLook;
+use super::saving::{AfterLook, Reader};
 use super::supplies::{is_admitted_for, least_weight, weight};
 use super::{Keeper, validator_key};
 use crate::cx::Cx;
@@ -140,7 +140,7 @@ impl Keeper {
 
     /// Claims an offered block, and says whether it could. A key may prolong a root only during one retention from
     /// the first time, or a liar could keep any block for ever.
-    fn adopt_offered(
+    pub(super) fn adopt_offered(
         &mut self,
         cx: &mut Cx,
         key: PublicKey,
@@ -198,7 +198,7 @@ impl Keeper {
                 let bytes = entry.commitment.layout().block_bytes().max(LEAST_READ_BYTES);
                 self.takeovers.spent_bytes += bytes;
                 offer.reading.push((root, term, bytes));
-                self.read(cx, root, entry.held().clone(), None);
+                self.read(cx, root, entry.held().clone(), Reader::Drainer);
             }
             if !offer.unread.is_empty() || !offer.reading.is_empty() {
                 self.takeovers.current = Some(offer);

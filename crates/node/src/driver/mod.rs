@@ -247,7 +247,10 @@ impl Host for Driver {
 
     fn poll_input(&mut self) -> Option<Input> {
         let beacon = self.transport.poll_beacon().map(|(peer, it)| Input::Beacon(peer, it));
-        beacon.or_else(|| self.transport.poll_input().map(Input::Live))
+        let spare = |(peer, message)| custody::Input::Spare(peer, message).into();
+        beacon
+            .or_else(|| self.transport.poll_spare().map(spare))
+            .or_else(|| self.transport.poll_input().map(Input::Live))
     }
 
     fn send_room(&self) -> usize {
@@ -288,6 +291,7 @@ impl Host for Driver {
                 self.disk.write();
             }
             Output::Beacon(peer, beacon) => self.transport.send_beacon(self.now, peer, *beacon),
+            Output::Spare(to, message) => self.transport.send_spare(self.now, to, &message),
             Output::Supplied(root, outcome) => self.on_supplied(root, outcome),
             Output::Recorded(root) => {
                 for supplier in self.clients.unrecorded.remove(&root).into_iter().flatten() {

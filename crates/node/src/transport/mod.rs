@@ -406,6 +406,12 @@ impl Transport {
         {
             self.on_twin_frame(now, handle, peer, &frame);
         }
+        while let Some(session) = &mut self.sessions[handle.0]
+            && let Stage::Aside(peer) = session.stage
+            && let Some(packet) = session.aside_packets.pop_front()
+        {
+            self.on_aside_packet(peer, &packet);
+        }
     }
 
     fn expire(&mut self, now: Now) {

@@ -1,8 +1,8 @@
 //! Connections of twins: processes that run with the same key.
 //!
 //! A key has one link, and the process that has it keeps it for as long as it answers. A connection from
-//! another address is *set aside*: the protocol does not see it, and it carries only [`TwinFrame`]s. This
-//! node passes beacons between the two processes, which then decide for themselves which one signs.
+//! another address is *set aside*: the protocol does not see it, and it carries only [`TwinFrame`]s and
+//! [`Spare`] messages. This node passes beacons between the two processes, which then decide for themselves which one signs.
 //!
 //! A process on standby sets all its own connections aside, and keeps a few to hear its twin through. It
 //! neither dials nor answers dials, so it takes no link from the active process.
@@ -14,6 +14,7 @@ use quinn_proto::ConnectionHandle;
 use swell_protocol::live::Input;
 use swell_protocol::signing::{BEACON_GAP, TAKEOVER_SILENCE};
 use swell_protocol::wire::signing::{Beacon, Rank, TwinFrame};
+use swell_protocol::wire::{Field, Spare};
 use swell_protocol::{FollowerId, PeerId, Time};
 
 use super::session::Stage;
@@ -36,6 +37,8 @@ pub struct Twins {
     aside: Vec<Aside>,
     /// For the signer: a peer's request for a beacon, or a beacon that the peer has relayed.
     heard: VecDeque<(PeerId, Option<Box<Beacon>>)>,
+    /// For custody.
+    messages: VecDeque<(PeerId, Box<Spare>)>,
 }
 
 #[derive(Clone, Copy)]
@@ -93,6 +96,35 @@ impl Transport {
             false => Vec::from_iter(self.by_peer.get(&peer).copied()),
         };
         self.send_twin_frame(now, handles, &TwinFrame::Own { beacon });
+    }
+
+    /// The next message between a process on standby and its peer, for custody.
+    pub fn poll_spare(&mut self) -> Option<(PeerId, Box<Spare>)> {
+        self.twins.messages.pop_front()
+    }
+
+    /// Sends such a message to one key, or else to every process that stands by at this node.
+    pub fn send_spare(&mut self, now: Now, to: Option<PeerId>, message: &Spare) {
+        let is_addressed = |aside: &Aside| match aside.role {
+            Role::Spare => to.is_none_or(|peer| peer == aside.peer),
+            Role::Idle | Role::Relay => to == Some(aside.peer),
+            Role::Waiting => false,
+        };
+        for handle in self.twins.handles(is_addressed) {
+            if let Some(session) = &mut self.sessions[handle.0] {
+                session.send_bytes(now, &mut self.wire, message.encoded().into());
+                self.activate(handle);
+            }
+        }
+    }
+
+    /// Takes a packet of a connection that is set aside. It may also be one from when that was a link.
+    pub(super) fn on_aside_packet(&mut self, peer: PeerId, packet: &[u8]) {
+        if let Ok(message) = Spare::decoded(packet)
+            && matches!(message, Spare::Ask { .. } | Spare::Want { .. }) == self.twins.is_standby
+        {
+            self.twins.messages.push_back((peer, Box::new(message)));
+        }
     }
 
     /// Gives up all links when this process yields to its twin. Dials wait until it no longer does.

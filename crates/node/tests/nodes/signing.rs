@@ -173,3 +173,36 @@ async fn a_witness_that_stops_keeps_a_header_that_its_custody_lacks() {
         "{refusal:?}"
     );
 }
+
+#[tokio::test]
+async fn a_node_that_returns_as_the_spare_serves_what_it_has_confirmed() {
+    for count in [2, 7] {
+        let cluster = Cluster::new(count);
+        let mut nodes = cluster.start().await;
+        nodes.push(spare(&cluster));
+        advance(&nodes, 1).await;
+        eventually(async || is_standby(&nodes[count]).await).await;
+        let blocks = [block(1, 0), block(2, 2_000_000)];
+        let mut roots = Vec::new();
+        for bytes in &blocks {
+            roots.push(nodes[0].supply(bytes.clone()).await.unwrap());
+        }
+        nodes.swap_remove(0).shutdown().await;
+        ready(&nodes).await;
+        let first = cluster.builder(0).start().unwrap();
+        eventually(async || is_standby(&first).await).await;
+        for (root, bytes) in roots.into_iter().zip(&blocks) {
+            assert_everywhere(&nodes, root, bytes).await;
+        }
+        assert!(is_standby(&first).await);
+    }
+}
+
+#[tokio::test]
+async fn a_spare_that_has_confirmed_nothing_is_safe_to_wipe() {
+    let cluster = Cluster::new(4);
+    let _nodes = cluster.start().await;
+    let spare = spare(&cluster);
+    eventually(async || is_standby(&spare).await).await;
+    spare.drain(crate::common::PATIENCE).await.unwrap();
+}

@@ -14,6 +14,7 @@ mod primitives;
 pub mod repair;
 mod run;
 pub mod signing;
+mod spare;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -34,6 +35,7 @@ pub use derive::List;
 pub(crate) use derive::{wire_enum, wire_struct};
 pub use primitives::{Field, Malformed, Sink};
 pub use run::{Run, RunDecoder};
+pub use spare::Spare;
 
 /// A node's short name for a block. Its pieces carry it on the wire.
 pub type Alias = u16;

@@ -55,6 +55,9 @@ impl Session {
             let packet = frame.and_then(|frame| self.handle_frame(now, wire, frame));
             if !is_aside {
                 self.deliver(peer, packet, inputs);
+            } else if let Ok(Some(packet)) = packet {
+                self.earn(packet.len() + FRAMING_BYTES);
+                self.aside_packets.push_back(packet);
             }
         }
         let longest_bytes = self.window.take_longest_acknowledged();
