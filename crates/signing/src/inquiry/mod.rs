@@ -41,8 +41,8 @@ const LAST_CALL: Duration = Duration::from_secs(2);
 #[derive(Clone, Debug)]
 pub(crate) struct Inquiry {
     began_at: Time,
-    /// True if no set had another validator then.
-    began_alone: bool,
+    /// True if it ended with no answer, at a time when no set had another validator.
+    had_nobody: bool,
     first_slot: Slot,
     /// The latest slot in which the chain can have been when the inquiry began. Absent until it is over.
     start: Option<Slot>,
@@ -121,7 +121,7 @@ impl Inquiry {
         let complete = members.epochs().iter().filter(|_| is_alone);
         Self {
             began_at: now,
-            began_alone: is_alone,
+            had_nobody: is_alone,
             first_slot: members.slot(),
             start: None,
             questions: Questions::new(now, nonce),
@@ -184,7 +184,7 @@ impl Inquiry {
 
     /// True if this node had nobody to ask when the inquiry ended, and has since been given a set with others.
     pub fn has_missed_peers(&self, members: &Membership) -> bool {
-        self.began_alone && most_others(members) > 0
+        self.had_nobody && most_others(members) > 0
     }
 
     pub fn needs_many_dials(&self, now: Time) -> bool {
@@ -346,6 +346,7 @@ impl Inquiry {
             });
         }
         self.update_wait(cx.now, members);
+        self.had_nobody |= !self.has_answers() && most_others(members) == 0;
 
         let has_heard_enough = self.informed() >= INFORMED_ANSWERS
             || self.answers.len() >= most_others(members).min(ANY_ANSWERS);

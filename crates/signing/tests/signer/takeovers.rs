@@ -209,6 +209,27 @@ fn an_emptied_founder_asks_the_validators_of_a_later_set_before_it_signs() {
 }
 
 #[test]
+fn so_does_an_emptied_validator_whose_first_peers_have_all_left() {
+    let mut net = Net::with(4, 4, false);
+    net.begin(500);
+    net.wipe(0);
+    let (all, turns) = (net.epoch.roster().clone(), Arc::new(Listed(vec![0])));
+    let alone = Roster::new(all.validators()[..1].to_vec()).unwrap();
+    let second = Arc::new(net.epoch.next(20, alone, [0; 32], turns.clone()));
+    let third = Arc::new(second.next(510, all, [0; 32], turns));
+    let Node { signer, members, .. } = &mut net.nodes[0];
+    for epoch in [second, third] {
+        members.add_epoch(&epoch);
+        signer.on_chain(net.now, members);
+    }
+    net.begin(500);
+    net.run(1.0);
+    assert!(!net.signs(500));
+    net.run(3.0);
+    assert!(net.signs(500), "the later set's validators need not be running yet");
+}
+
+#[test]
 fn a_founders_spare_does_not_displace_the_active_process() {
     let (mut net, _) = pair(4, 4, true);
     for _ in 0..16 {
