@@ -1,0 +1,13 @@
+# S2: a process had a quorum before it met its twin
+
+**Found by** the test of signing.
+
+**How it showed.** After a quick restart, beside peers behind NAT, or with a partial cut, both processes signed for about 2 s.
+
+**Cause.** Both counted the key's own stake, so their quorums could share no peer. The active one needed only one peer to go on.
+
+**Fix.** A start also needs most of the other validators that have an address, and a process with a twin needs their [votes](../votes-for-slots.md). With told slots a start waits up to 3 s for all of them. By the clock it gives up its first slots unless everybody answers.
+
+**Tests.** `a_start_signs_nothing_before_it_has_tried_…` and `in_a_partition_only_the_twin_…` in `crates/signing/tests/signer/takeovers.rs`.
+
+**Cost.** While a validator is away, a restart takes 3 s with told slots, and loses up to two slots by the clock.
