@@ -25,7 +25,7 @@ use crate::ledger::Entry;
 /// Blocks are first offered to just enough peers. More are asked each time this has passed: one, and one more for
 /// each so many that it takes to be enough.
 const WIDEN_EVERY: Duration = Duration::from_secs(1);
-const PEERS_PER_SPARE: usize = 32;
+const PEERS_PER_SPARE: usize = 8;
 /// Another peer is asked in place of one that has not linked this long after its first dial.
 const DIAL_PATIENCE: Duration = Duration::from_secs(1);
 const OFFERS_PER_TICK: usize = 4;

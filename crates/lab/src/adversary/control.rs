@@ -137,7 +137,7 @@ pub(super) fn answer(control: &Control, peer: PeerId, role: &Role) -> Option<Mes
         _ if !role.does(Behaviour::FalseConfirmations, peer) => None,
         Repair::Check { root } => Some(message(Repair::Holds { root: *root, seen_in: Some(0) })),
         Repair::Offer { nonce, blocks } => {
-            let blocks = List(blocks.0.iter().map(|(it, term)| (it.root(), *term)).collect());
+            let blocks = List(blocks.0.iter().map(|(it, _)| (it.root(), ENDLESS)).collect());
             let signed = repair::confirmation(&role.chain.id, role.key_of(peer), *nonce, &blocks.0);
             Some(message(Repair::Confirm {
                 nonce: *nonce,
