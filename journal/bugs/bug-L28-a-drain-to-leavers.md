@@ -10,4 +10,4 @@
 
 **Tests.** `a_node_that_lacks_a_set_hands_nothing_to_those_who_have_left`.
 
-**What it cost.** A drain waits while the node lacks a set, or cannot reach two thirds of the stake that it can link to.
+**What it cost.** A drain waits while the node lacks a set, or a peer names another set and no quorum names its own. A first version always needed a quorum, and so stalled with two of five down.
