@@ -259,6 +259,8 @@ fn a_node_whose_chain_stalls_raises_every_verdict() {
         (0..39).for_each(|node| net.tell(node, net.slot));
         let root = net.block(200_000);
         net.publish(root, 0..39);
+        let header = Checked::sign(&net.config(0), net.slot, net.commitment(root));
+        net.report(39, Report::Header(Box::new(header)));
         net.run(2);
     }
     (2..=net.slot).for_each(|slot| net.tell(39, slot));
