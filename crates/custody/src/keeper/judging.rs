@@ -160,8 +160,7 @@ impl Keeper {
         self.candidates.set_fate(&header, if has_room { Fate::Settled } else { Fate::NoRoom });
         let is_in_turn = has_slot != Some(false)
             && epoch.is_some_and(|epoch| epoch.may_propose(header.slot, &header.proposer));
-        let is_ordinary =
-            is_in_turn && !is_expired && !is_early && objection != Some(Dropped::OversizedHeader);
+        let is_ordinary = is_in_turn && !is_expired && !is_early;
         if has_room && is_accepted && is_ordinary {
             self.accept(cx, header);
         } else if has_room {
@@ -176,8 +175,7 @@ impl Keeper {
     /// lists have been read since the slot ended.
     pub(crate) fn doubts_slot(&self, cx: &Env, slot: Slot, is_closed: bool) -> bool {
         let mut candidates = self.candidates.iter().filter(|it| it.header.slot == slot);
-        (cx.members.is_untold(slot) || cx.members.proposers(slot).is_empty())
-            && candidates.any(|it| self.doubts(cx, it, is_closed))
+        candidates.any(|it| self.doubts(cx, it, is_closed))
     }
 
     /// True if a root may have a certified block whose header this node cannot give.
@@ -186,12 +184,16 @@ impl Keeper {
         latest.is_some_and(|it| self.doubts(cx, it, true))
     }
 
-    /// A header whose turn this node was never told is in doubt until enough peers list it, or a quorum does not.
+    /// A header whose turn this node was never told, or that is over its limit, is in doubt until enough peers list it, or a quorum does not.
     fn doubts(&self, cx: &Env, candidate: &Candidate, is_closed: bool) -> bool {
         let (block, members) = (candidate.header.id(), cx.members);
-        let is_unjudged = block.slot < *members.live_slots().start()
+        let is_too_large =
+            candidate.header.commitment.layout().block_bytes() > cx.config.max_block_bytes;
+        let is_due = block.slot < *members.live_slots().start()
+            || (is_too_large && !candidate.listers.is_empty());
+        let is_unjudged = is_due
             && members.schedule_of(block.slot).is_some()
-            && members.has_slot(block.slot, &block.proposer).is_none()
+            && members.has_slot(block.slot, &block.proposer).is_none_or(|has| has && is_too_large)
             && self.ledger.retention.is_owed(cx.now, Some(block.slot), candidate.owed_until)
             && self.ledger.get(block.root).and_then(|entry| entry.accepted(block)).is_none();
         let lacks_it = |peer: PeerId| {

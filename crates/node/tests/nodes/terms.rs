@@ -112,8 +112,19 @@ async fn a_slot_whose_blocks_repair_no_longer_takes_has_expired() {
     let start = |index| cluster.builder(index).retained_slots(100).start().unwrap();
     let mut nodes = Vec::from_iter((0..3).map(start));
     saved(&nodes, 5000).await;
+    // After a restart, no live path passes the block on.
+    for (index, node) in nodes.iter_mut().enumerate() {
+        node.advance_slot(102).await.unwrap();
+        node.shutdown().await;
+        *node = start(index);
+    }
     advance(&nodes, 102).await;
     nodes.push(cluster.builder(3).retained_slots(100).slot(102).start().unwrap());
     advance(&nodes, 102).await;
-    assert_eq!(listed(&nodes[3]).await, None);
+    eventually(async || {
+        let roots = listed(&nodes[3]).await;
+        assert_ne!(roots, Some(Vec::new()));
+        roots.is_none()
+    })
+    .await;
 }

@@ -254,6 +254,9 @@ fn a_late_set_voids_the_header_of_a_named_proposer_that_it_removes() {
 #[test]
 fn a_node_whose_chain_stalls_raises_every_verdict() {
     let mut net = Net::new(40, 0, by_default);
+    net.slot = 10;
+    (0..39).for_each(|node| net.tell(node, 10));
+    net.run(20);
     for _ in 0..12 {
         net.slot += 1;
         (0..39).for_each(|node| net.tell(node, net.slot));
@@ -261,8 +264,8 @@ fn a_node_whose_chain_stalls_raises_every_verdict() {
         net.publish(root, 0..39);
         let header = Checked::sign(&net.config(0), net.slot, net.commitment(root));
         net.report(39, Report::Header(Box::new(header)));
-        net.run(2);
     }
+    net.run(20);
     (2..=net.slot).for_each(|slot| net.tell(39, slot));
     // Its lane comes at once, so it needs no verdict for that.
     net.blocks.clone().into_keys().for_each(|root| give_lane(&mut net, 39, root));
@@ -357,4 +360,22 @@ fn a_node_that_has_only_its_lane_signs_when_asked() {
     assert!(!net.hold([39], root));
     net.report(39, Report::ReceiptWanted { block: header.id(), is_overdue: false });
     assert!(net.run_until(5, |net| net.nodes[39].receipts == [header.id()]));
+}
+
+#[test]
+fn a_listed_header_over_the_limit_is_not_denied_until_a_quorum_lacks_it() {
+    let mut net = Net::new(4, 0, |config| {
+        let key = swell_types::SecretKey::from_bytes(blake3::hash(&0_usize.to_le_bytes()).into());
+        config.max_block_bytes = if config.key.public() == key.public() { 9000 } else { 1000 };
+    });
+    let root = net.block(5000);
+    net.publish(root, [0]);
+    net.stop(1);
+    net.advance(10);
+    net.restart(3);
+    net.wait_until_ready(3);
+    net.run(5);
+    assert_eq!(slot_of(&net, 3, root), Err(Absence::CatchingUp));
+    net.start(1);
+    assert!(net.run_until(30, |net| slot_of(net, 3, root) == Ok(None)));
 }
