@@ -6,7 +6,7 @@
 
 **Cause.** Both counted the key's own stake, so their quorums could share no peer. The active one needed only one peer to go on.
 
-**Fix.** A start also needs most of the other validators that have an address, and a process with a twin needs their [votes](../votes-for-slots.md). With told slots a start waits up to 3 s for all of them. By the clock it gives up its first slots unless everybody answers.
+**Fix.** A start also needs most of the other validators that have an address, and a process with a twin needs their [votes](../votes-for-slots.md). With told slots a start waits up to 3 s for all of them. By the clock it gives up its first slots unless everybody answers. Two thirds of the stake do without that majority only after 10 s: with 3 s, the case behind NAT came back, since the proposer's cap held back the dials.
 
 **Tests.** `a_start_signs_nothing_before_it_has_tried_…` and `in_a_partition_only_the_twin_…` in `crates/signing/tests/signer/takeovers.rs`.
 

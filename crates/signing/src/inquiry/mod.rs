@@ -38,6 +38,10 @@ const PATIENCE: Duration = Duration::from_secs(3);
 /// A quorum still gives the others this long after the first answer, in which both ends of a link have dialled.
 const LAST_CALL: Duration = Duration::from_secs(2);
 
+/// Without most of its voters, a quorum may have missed a twin. The proposer's cap can hold back the dials
+/// that would find it for some seconds, so the wait then lasts this long.
+const VOTERS_PATIENCE: Duration = Duration::from_secs(10);
+
 #[derive(Clone, Debug)]
 pub(crate) struct Inquiry {
     began_at: Time,
@@ -429,11 +433,20 @@ impl Inquiry {
         }
         self.wait = match self.wait {
             Wait::Running if now <= self.deadline(members) => Wait::Running,
+            Wait::Running if self.awaits_voters(now, members) => Wait::Running,
             Wait::Over(start) => Wait::Over(start.min(slot)),
             _ if members.follows_clock() => Wait::Over(self.first_slot.min(slot)),
             _ if members.time_into_slot(now).is_none() => Wait::Untold,
             _ => Wait::Over(slot),
         };
+    }
+
+    fn awaits_voters(&self, now: Time, members: &Membership) -> bool {
+        let epoch = members.current_epoch();
+        now - self.began_at < VOTERS_PATIENCE
+            && self.informed() > 0
+            && !(self.follows_short_pause || self.is_launch(members) || quorum::is_large(epoch))
+            && !Voters::of(&members.key(), epoch).is_majority(|it| self.answers.contains_key(&it))
     }
 
     fn deadline(&self, members: &Membership) -> Time {

@@ -152,6 +152,17 @@ fn a_start_signs_nothing_before_it_has_tried_the_peer_that_a_twin_may_have_left(
 }
 
 #[test]
+fn a_quorum_of_peers_behind_nat_leaves_slow_dials_the_time_to_find_a_spare() {
+    let mut net = Net::with(6, 3, true);
+    net.show(3, 1..6);
+    net.link(0, 3..6);
+    net.run(9.0);
+    assert!(!net.signs(20) && !net.nodes[0].signer.has_evidence(net.now));
+    net.run(2.0);
+    assert!(net.signs(20), "the validators with addresses may be down");
+}
+
+#[test]
 fn a_witness_that_has_stood_by_does_not_vouch_for_the_slots_of_that_time() {
     let mut net = Net::with(2, 2, false);
     net.link(0, [1]);
