@@ -254,9 +254,6 @@ fn a_late_set_voids_the_header_of_a_named_proposer_that_it_removes() {
 #[test]
 fn a_node_whose_chain_stalls_raises_every_verdict() {
     let mut net = Net::new(40, 0, by_default);
-    net.slot = 10;
-    (0..39).for_each(|node| net.tell(node, 10));
-    net.run(20);
     for _ in 0..12 {
         net.slot += 1;
         (0..39).for_each(|node| net.tell(node, net.slot));
