@@ -85,8 +85,10 @@ async fn expires_and_is_supplied(step: u64) {
     }
     eventually(async || !nodes[1].custody(root).unwrap().is_empty()).await;
     advance(&nodes, 305).await;
-    // The node first asks its peers whether they have come as far.
-    eventually(async || nodes[1].custody(root).unwrap().is_empty()).await;
+    // Each node first asks its peers whether they have come as far.
+    for node in &nodes {
+        eventually(async || node.custody(root).unwrap().is_empty()).await;
+    }
     eventually(async || matches!(nodes[1].get(root, soon).await, Ok(Outcome::Expired))).await;
 
     // This one has been away since before the block, and is still at slot 0.
@@ -109,6 +111,7 @@ async fn expires_and_is_supplied(step: u64) {
     // It has not been told the slot, so it may not know that there is no header.
     let header = nodes[2].header(root).await;
     let is_absent = matches!(header, Ok(None) | Err(Error::CatchingUp))
+        && nodes[2].explain(root).await.unwrap().iter().all(|it| it.block.slot.is_none())
         && nodes[2].explain_slot(0).await.unwrap().is_empty();
     assert!(is_absent, "a restart finds the block's own file again");
 }

@@ -152,17 +152,23 @@ fn a_block_past_retention_is_called_expired_and_is_fetched_once_a_chain_supplies
 #[test]
 fn two_thirds_of_a_new_network_begin_and_half_with_its_disks_lost_does_not_sign_again() {
     let chain = Chain(Network::init(4, OPTIONS));
+    let running = chain.0.start(0..3);
     assert_eq!(begin_and_sign_with(&chain, 3), Ok(()));
+    drop(running);
     for home in [0, 1].map(|node| chain.0.path(format!("net/validator-{node}"))) {
         fs::remove_dir_all(home.join("data")).unwrap();
         // A backup may have this file, which once said that a key was new.
         fs::write(home.join("key.unused"), "").unwrap();
     }
+    let run = |node| crate::common::Running::spawn(&mut chain.0.command(&format!("run @{node}")));
+    let _running = [0, 1].map(run);
+    // This outlasts every wait of a start.
+    assert!(!chain.0.output("status --wait-ready 10 @0").status.success());
+    crate::common::eventually("a link", || !chain.0.status(1).swarm.peers.is_empty());
     assert_eq!(begin_and_sign_with(&chain, 2), Err("503 catching_up".into()));
 }
 
 fn begin_and_sign_with(chain: &Chain, nodes: usize) -> Result<(), String> {
-    let _running = chain.0.start(0..nodes);
     [1, 5].into_iter().for_each(|height| chain.begin(0..nodes, height * ROUNDS, 0));
     chain.publish(0, 5 * ROUNDS, &random_bytes()).map(drop)
 }
