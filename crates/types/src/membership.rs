@@ -77,8 +77,8 @@ pub struct Membership {
     least_step_back: Slot,
     slots_follow_clock: bool,
     standing: Standing,
-    /// Peers have named this node's validator sets for the slots up to this one.
-    named_until: Option<Slot>,
+    /// Peers have named this node's validator sets from the first of these slots to the second.
+    named: Option<[Slot; 2]>,
     /// This node's first turn beyond the near slots, once it has been looked for in this slot.
     far_turn: OnceLock<Option<Slot>>,
 }
@@ -104,7 +104,7 @@ impl Membership {
             least_step_back: if config.slots_follow_clock { config.leeway() } else { 1 },
             slots_follow_clock: config.slots_follow_clock,
             standing: Standing::default(),
-            named_until: None,
+            named: None,
             far_turn: OnceLock::new(),
         }
     }

@@ -12,6 +12,8 @@ validators that the new set adds.
 With --control all are told in time.
 """
 
+import os
+
 from rig import conclude, now, sleep
 
 
@@ -23,7 +25,12 @@ async def trial(rig, has_trigger):
         await host.give(new)
     await rig.reach(new["first_slot"] + 1)
     await joiner.stop()
-    root, certificate = await proposer.certify(rig.clock_slot())
+    slot, block = rig.clock_slot(), os.urandom(100_000)
+    if (await proposer.ask(f"/v1/slots/{slot}/block?wait=dispersed", block))[0] != 200:
+        print("there is no certificate until the signers have the set")
+        for host in hosts:
+            await host.give(new)
+    root, certificate = await proposer.certify(slot, block)
     await proposer.stop()
     print("certified by", len(certificate["receipts"]))
     await joiner.start()

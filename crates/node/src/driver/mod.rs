@@ -505,8 +505,8 @@ impl Driver {
     /// What to say of a block that has not come.
     pub fn absence(&mut self, root: Root, slot: Option<Slot>, since: Time) -> Absence {
         self.take_disk_news();
-        if self.lacks_retained_set() {
-            return Absence::Held;
+        if let Err(doubt) = self.check_retained_sets() {
+            return doubt;
         }
         self.swarm().absence(root, slot, since..self.swarm().now())
     }
@@ -525,7 +525,7 @@ impl Driver {
         self.take_disk_news();
         self.swarm().knows_headers(self.now.time, from).map_err(transient)?;
         // Without its slot's set, a header seems to be signed by the wrong key.
-        if self.lacks_retained_set() { Err(Error::Unreadable) } else { Ok(()) }
+        self.check_retained_sets().map_err(transient)
     }
 
     /// If a question must wait for fresh lists, has them read and gives the question's time. With no time, it is asked now.

@@ -149,6 +149,7 @@ fn epoch_of(driver: &Driver, slot: Slot) -> Result<std::sync::Arc<Epoch>, Error>
     let epoch = driver.epoch_of(slot).filter(|epoch| !epoch.ends_before(slot));
     let members = driver.swarm().live().members();
     match epoch {
+        _ if members.is_in_unknown_set(slot) => Err(Error::CatchingUp),
         _ if driver.lacks_set(slot) => Err(Error::Unreadable),
         None => Err(Error::NoValidatorSet(slot)),
         Some(epoch) if members.schedule_of(slot).is_some() && members.may_certify(&epoch, slot) => {
@@ -161,7 +162,11 @@ fn epoch_of(driver: &Driver, slot: Slot) -> Result<std::sync::Arc<Epoch>, Error>
 fn known_set(driver: &Driver, slot: Slot) -> Result<(ChainId, std::sync::Arc<Epoch>), Error> {
     epoch_of(driver, slot)?;
     let live = driver.swarm().live();
-    Ok((live.chain(), live.members().known_set(slot).ok_or(Error::CatchingUp)?.clone()))
+    match live.members().known_set(slot) {
+        Some(epoch) => Ok((live.chain(), epoch.clone())),
+        None if live.members().is_before_named_sets(slot) => Err(Error::NoValidatorSet(slot)),
+        None => Err(Error::CatchingUp),
+    }
 }
 
 /// Begins or prolongs the search for a certificate, and adds a client that waits for it.

@@ -234,3 +234,21 @@ async fn a_node_that_has_heard_of_a_later_set_doubts_its_own_though_a_witness_st
     ready(&nodes).await;
     assert_eq!(header_of(&nodes[0], absent).await, None);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_disk_does_not_stretch_its_first_set_over_expired_ones() {
+    let cluster = Cluster::new(4);
+    let (mut nodes, third) = (cluster.start().await, led_by(&cluster, 20, 2));
+    give(&nodes, &led_by(&cluster, 10, 1)).await;
+    advance(&nodes, 10).await;
+    let certificate = certified(&nodes[1], 10).await;
+    for (index, node) in nodes.drain(..).enumerate() {
+        node.shutdown().await;
+        std::fs::remove_dir_all(cluster.data_dir(index)).unwrap();
+    }
+    let start = |index| cluster.builder(index).then(third.clone()).slot(1000).start().unwrap();
+    nodes.extend((0..4).map(start));
+    ready(&nodes).await;
+    let verdict = nodes[3].verify_certificate(certificate).await;
+    assert!(matches!(verdict, Err(Error::NoValidatorSet(10))), "{verdict:?}");
+}

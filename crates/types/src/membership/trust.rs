@@ -10,9 +10,14 @@ use crate::{Epoch, Slot};
 impl Membership {
     /// Takes what peers have shown of this node's slot and validator sets.
     pub fn set_standing(&mut self, standing: Standing) {
-        self.named_until = match standing.is_set_named {
-            true => Some(Slot::MAX),
-            false => self.named_until.min(Some(self.slot)),
+        // Peers name only their retained sets. Older ones stay known if this node has never lost track.
+        let oldest = self.epoch_of(self.oldest_slot()).map_or(0, |epoch| epoch.first_slot());
+        self.named = match self.named {
+            Some([from, until]) if !standing.is_set_named => Some([from, until.min(self.slot)]),
+            Some([from, until]) if until >= self.oldest_slot() && self.missed_sets().is_none() => {
+                Some([from.min(oldest), Slot::MAX])
+            }
+            _ => standing.is_set_named.then_some([oldest, Slot::MAX]),
         };
         self.standing = standing;
     }
@@ -57,7 +62,13 @@ impl Membership {
     pub fn known_set(&self, slot: Slot) -> Option<&std::sync::Arc<Epoch>> {
         self.schedule_of(slot).filter(|epoch| {
             self.may_certify(epoch, slot)
-                && (epoch.last_slot().is_some() || Some(slot) <= self.named_until)
+                && (epoch.last_slot().is_some()
+                    || self.named.is_some_and(|[from, until]| (from..=until).contains(&slot)))
         })
+    }
+
+    /// True if `slot` had expired before peers named this node's sets, so that they never will name its own.
+    pub fn is_before_named_sets(&self, slot: Slot) -> bool {
+        self.named.is_some_and(|[from, _]| slot < from)
     }
 }

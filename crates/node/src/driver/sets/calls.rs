@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use swell_protocol::{Epoch, Input, Slot};
+use swell_protocol::{Absence, Epoch, Input, Slot};
 use swell_store::Kept;
 
 use super::{AHEAD, Found, Listing, MAX_SPARE_SEATS, Save, Source, State, read, weight};
@@ -17,13 +17,17 @@ impl Driver {
             || self.swarm().live().members().is_in_unknown_set(slot)
     }
 
-    /// The same for any retained slot. A block may then be there whose header cannot be checked.
-    pub fn lacks_retained_set(&self) -> bool {
+    /// Gives the reason to ask again if any retained slot's set is lacking. A block may then be there whose header cannot be checked.
+    pub fn check_retained_sets(&self) -> Result<(), Absence> {
         let now = self.swarm().slot();
         let is_lacking = |first_slot| self.sets.is_lacking(&self.addresses, first_slot);
-        self.lacks_set(now)
-            || self.missed_sets().is_some()
-            || self.sets.near(now, 0).into_iter().any(is_lacking)
+        if self.swarm().live().members().first_unknown_set().is_some() {
+            Err(Absence::CatchingUp)
+        } else if self.lacks_set(now) || self.sets.near(now, 0).into_iter().any(is_lacking) {
+            Err(Absence::Held)
+        } else {
+            Ok(())
+        }
     }
 
     fn missed_sets(&self) -> Option<[Slot; 2]> {
