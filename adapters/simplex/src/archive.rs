@@ -7,7 +7,6 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,23 +21,23 @@ const PATIENCE: Duration = Duration::from_secs(20);
 #[derive(Clone)]
 pub struct Archive {
     folder: PathBuf,
-    /// All writes go through one temporary file.
-    writing: Arc<Mutex<()>>,
 }
 
 impl Archive {
-    /// Makes the folder, if there is none.
+    /// Makes the folder, if there is none. A folder may be open more than once.
     pub fn open(folder: PathBuf) -> io::Result<Self> {
         fs::create_dir_all(&folder)?;
         sync_name(&std::path::absolute(&folder)?)?;
-        Ok(Self { folder, writing: Arc::default() })
+        Ok(Self { folder })
     }
 
     /// Returns once the block is synced to disk.
     pub async fn keep(&self, root: Root, block: Bytes) -> io::Result<()> {
-        let Self { folder, writing } = self.clone();
+        let folder = self.folder.clone();
         spawn_blocking(move || {
-            let _alone = writing.lock().unwrap();
+            // All writes go through one temporary file, so the lock is on the folder itself.
+            let alone = File::open(&folder)?;
+            alone.lock()?;
             let (new, path) = (folder.join("new"), folder.join(root.to_string()));
             if !fs::read(&path).is_ok_and(|held| held == block) {
                 let mut file = File::create(&new)?;
