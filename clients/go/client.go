@@ -29,6 +29,9 @@ const retryPause = 100 * time.Millisecond
 // passing are the statuses after which a call is repeated. A proxy gives 502 while its node is away.
 var passing = []int{http.StatusRequestTimeout, http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable}
 
+// noWord is the word of a refusal that is not the node's own.
+const noWord = "unknown"
+
 // Client speaks to one node. Several goroutines may use it at once.
 type Client struct {
 	url, token string
@@ -42,12 +45,16 @@ func New(address, token string) *Client { return NewTLS(address, token, nil) }
 // NewTLS is [New] with these settings for TLS.
 func NewTLS(address, token string, config *tls.Config) *Client {
 	// This transport uses no proxy, which would see the token.
-	transport := &http.Transport{MaxIdleConnsPerHost: 16, TLSClientConfig: config}
-	if path, isUnix := strings.CutPrefix(address, "unix:"); isUnix {
+	transport := &http.Transport{MaxIdleConnsPerHost: 16, TLSClientConfig: config, ForceAttemptHTTP2: config == nil}
+	path, isUnix := strings.CutPrefix(address, "unix:")
+	if isUnix {
 		address = "localhost"
-		transport.DialContext = func(ctx context.Context, _, _ string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "unix", path)
+	}
+	transport.DialContext = func(ctx context.Context, network, host string) (net.Conn, error) {
+		if isUnix {
+			return dialWatched(ctx, "unix", path)
 		}
+		return dialWatched(ctx, network, host)
 	}
 	if !strings.Contains(address, "://") {
 		address = "http://" + address
@@ -165,8 +172,11 @@ func (c *Client) open(ctx context.Context, r request) (*http.Response, int, erro
 			if status < http.StatusMultipleChoices {
 				return response, tries, nil
 			}
-			err = refusalOf(response)
-			if !slices.Contains(passing, status) {
+			refusal := refusalOf(response)
+			err = refusal
+			// A proxy gives 504 while its node is silent. The node's own 504 has a word.
+			isSilent := status == http.StatusGatewayTimeout && refusal.Word == noWord
+			if !isSilent && !slices.Contains(passing, status) {
 				return nil, tries, err
 			}
 		}
@@ -183,7 +193,7 @@ func (c *Client) open(ctx context.Context, r request) (*http.Response, int, erro
 
 func refusalOf(response *http.Response) *Refusal {
 	defer response.Body.Close()
-	refusal := &Refusal{Word: "unknown", Message: response.Status}
+	refusal := &Refusal{Word: noWord, Message: response.Status}
 	// An answer that is not the node's JSON keeps the words above.
 	_ = json.NewDecoder(io.LimitReader(response.Body, 1<<16)).Decode(refusal)
 	return refusal

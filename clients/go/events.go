@@ -84,8 +84,13 @@ func readEvents(stream io.Reader, lastID string, handle func(Event)) string {
 		case "\n":
 			if data != nil {
 				event := parseEvent(data)
+				// A node that cuts off a slow reader counts the unread events as lost, but stays
+				// before them. The next stream has them, or begins by saying that they are gone.
+				isCutOff := event.Type == lagged && id != "" && id == lastID
 				event.ID, lastID, data = id, id, nil
-				handle(event)
+				if !isCutOff {
+					handle(event)
+				}
 			}
 		}
 	}

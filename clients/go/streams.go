@@ -4,12 +4,18 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 	"time"
 )
+
+// grace is how long a node may be silent beyond the wait that it was asked for.
+const grace = 30 * time.Second
+
+var errSilent = errors.New("the node has stopped answering")
 
 // StreamEnd says how a stream has ended. Unless its verdict is "available", undo whatever was made of its slices.
 type StreamEnd struct {
@@ -23,12 +29,29 @@ type StreamEnd struct {
 
 // Stream publishes the block that it reads, and sends each part on as it comes. With a wait above zero it
 // returns once the block is dispersed. This call is never repeated: after an error, the slot may have no block.
+// It closes a block that is an [io.Closer]. After an error, one Read of the block may still be under way.
 func (c *Client) Stream(ctx context.Context, slot uint64, block io.Reader, wait time.Duration) (answer Published, err error) {
 	address := fmt.Sprintf("%s/v1/slots/%d/stream", c.url, slot)
 	if wait > 0 {
 		address += fmt.Sprintf("?wait=dispersed&timeout_ms=%d", wait.Milliseconds())
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, block)
+	// net/http waits for a Read of the body, whatever else happens. A pipe's Read can be ended.
+	body, feed := io.Pipe()
+	defer body.Close()
+	if closer, ok := block.(io.Closer); ok {
+		defer closer.Close()
+	}
+	if block == nil {
+		block = http.NoBody
+	}
+	go func() {
+		_, err := io.Copy(feed, block)
+		feed.CloseWithError(err)
+	}()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ctx = watch(ctx, func(cause error) { feed.CloseWithError(cause) })
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, body)
 	if err != nil {
 		return answer, err
 	}
@@ -45,6 +68,23 @@ func (c *Client) Stream(ctx context.Context, slot uint64, block io.Reader, wait 
 	return answer, err
 }
 
+// unfinished reads an answer that has more to come. Its watchdog runs only during a Read.
+type unfinished struct {
+	body     io.Reader
+	watchdog *time.Timer
+	limit    time.Duration
+}
+
+func (u unfinished) Read(buffer []byte) (int, error) {
+	u.watchdog.Reset(u.limit)
+	defer u.watchdog.Stop()
+	count, err := u.body.Read(buffer)
+	if err == io.EOF {
+		err = io.ErrUnexpectedEOF
+	}
+	return count, err
+}
+
 // ReadStream calls take with each slice of a slot's block as it arrives, in order, and gives the stream's end.
 // The proposer may be empty if the slot has only one. It waits up to timeout for each slice, and stops at an error of take.
 func (c *Client) ReadStream(ctx context.Context, slot uint64, proposer string, timeout time.Duration, take func([]byte) error) (end StreamEnd, err error) {
@@ -52,22 +92,27 @@ func (c *Client) ReadStream(ctx context.Context, slot uint64, proposer string, t
 	if proposer != "" {
 		query.Set("proposer", proposer)
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	response, _, err := c.open(ctx, get("/v1/slots/%d/stream?%s", slot, query.Encode()))
 	if err != nil {
 		return end, err
 	}
 	defer response.Body.Close()
+	// The sum overflows for the longest timeouts.
+	limit := max(timeout, timeout+grace)
+	body := unfinished{response.Body, time.AfterFunc(limit, func() { cancel(errSilent) }), limit}
 	for {
 		var length uint32
-		if err := binary.Read(response.Body, binary.BigEndian, &length); err != nil {
+		if err := binary.Read(body, binary.BigEndian, &length); err != nil {
 			return end, err
 		}
 		if length == 0 {
-			err := json.NewDecoder(response.Body).Decode(&end)
+			err := json.NewDecoder(body).Decode(&end)
 			return end, err
 		}
 		slice := make([]byte, length)
-		if _, err := io.ReadFull(response.Body, slice); err != nil {
+		if _, err := io.ReadFull(body, slice); err != nil {
 			return end, err
 		}
 		if err := take(slice); err != nil {

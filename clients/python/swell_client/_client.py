@@ -5,11 +5,11 @@ import math
 import time
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import closing
-from http.client import HTTPConnection, HTTPException, HTTPResponse
+from http.client import HTTPConnection, HTTPException, HTTPResponse, IncompleteRead
 from typing import Any, Self, cast
 from urllib.parse import urlencode
 
-from ._http import RETRY_PAUSE_S, Path, Refused, Transport, insist
+from ._http import RETRY_PAUSE_S, Path, Refused, Transport, insist, is_transient
 from ._types import (
     Chunk,
     Custody,
@@ -123,20 +123,15 @@ class Swell:
 
         `timeout_ms` is the longest wait for each. A node that goes away raises ConnectionError.
         """
-        query = f"timeout_ms={timeout_ms}" + (f"&proposer={proposer}" if proposer else "")
-        connection = self._transport.connection()
-
-        def attempt() -> HTTPResponse:
-            connection.close()
-            path = f"/v1/slots/{slot}/stream?{query}"
-            return self._transport.begin(connection, "GET", path, None, {}, timeout_ms / 1000)
-
-        with closing(connection), insist(self.patience_s, attempt) as response:
+        query = urlencode({"timeout_ms": timeout_ms} | ({"proposer": proposer} if proposer else {}))
+        path = f"/v1/slots/{slot}/stream?{query}"
+        connection, response = self._open(path, {}, timeout_ms / 1000, self.patience_s)
+        with closing(connection), response:
             try:
-                while length := int.from_bytes(response.read(4)):
-                    yield response.read(length)
+                while length := int.from_bytes(_read_exactly(response, 4)):
+                    yield _read_exactly(response, length)
                 yield cast(StreamEnd, json.loads(response.read()))
-            except (HTTPException, ValueError) as error:
+            except (OSError, HTTPException, ValueError) as error:
                 raise ConnectionError("the stream was cut short; read it again") from error
 
     def supply(self, block: bytes) -> str:
@@ -263,6 +258,10 @@ class Swell:
         while True:
             try:
                 for event in events:
+                    # A node that cuts off a slow reader counts the unread events as lost, but stays
+                    # before them. The next stream has them, or begins by saying that they are gone.
+                    if event["type"] == "lagged" and event["id"] == last_id:
+                        continue
                     last_id = event["id"]
                     yield event
             except ConnectionError:
@@ -270,14 +269,25 @@ class Swell:
                 events = _read_events(*self._open_events(last_id, math.inf))
 
     def _open_events(self, after: str, patience_s: float) -> tuple[HTTPConnection, HTTPResponse]:
-        connection, headers = self._transport.connection(), {"Last-Event-ID": after}
+        return self._open("/v1/events", {"Last-Event-ID": after}, KEEPALIVE_S, patience_s)
+
+    def _open(
+        self, path: str, headers: Mapping[str, str], wait_s: float, patience_s: float
+    ) -> tuple[HTTPConnection, HTTPResponse]:
+        """Opens a stream on a connection of its own. A node that is away raises ConnectionError."""
+        connection = self._transport.connection()
 
         def attempt() -> HTTPResponse:
             connection.close()
-            begin = self._transport.begin
-            return begin(connection, "GET", "/v1/events", None, headers, KEEPALIVE_S)
+            return self._transport.begin(connection, "GET", path, None, headers, wait_s)
 
-        return connection, insist(patience_s, attempt)
+        try:
+            return connection, insist(patience_s, attempt)
+        except Exception as error:
+            connection.close()
+            if is_transient(error) and not isinstance(error, Refused | ConnectionError):
+                raise ConnectionError(f"the node does not answer: {error}") from error
+            raise
 
     def _call(
         self,
@@ -301,6 +311,13 @@ class Swell:
 
 def _join(items: Iterable[bytes]) -> bytes:
     return b"".join(len(item).to_bytes(4, "big") + item for item in items)
+
+
+def _read_exactly(response: HTTPResponse, length: int) -> bytes:
+    data = response.read(length)
+    if len(data) < length:
+        raise IncompleteRead(data, length - len(data))
+    return data
 
 
 def _read_events(connection: HTTPConnection, response: HTTPResponse) -> Iterator[Event]:

@@ -1,16 +1,18 @@
 """Connections to a node, and repeating the requests that may yet succeed."""
 
 import json
+import os
 import socket
 import ssl
 import time
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import suppress
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
-from os import PathLike
+from itertools import chain
 from typing import TypeVar
 from urllib.parse import urlsplit
 
-Path = str | PathLike[str]
+Path = str | os.PathLike[str]
 T = TypeVar("T")
 
 RETRY_PAUSE_S = 0.1
@@ -19,6 +21,8 @@ TRANSIENT_STATUSES = (408, 429, 502, 503)
 # A node may be silent this long beyond the wait that it was asked for.
 GRACE_S = 30.0
 MAX_IDLE_CONNECTIONS = 16
+# The other end has closed the connection. A node may first have said why.
+CLOSED = (ConnectionError, ssl.SSLEOFError, ssl.SSLSyscallError, ssl.SSLZeroReturnError)
 
 
 class Refused(Exception):
@@ -46,9 +50,10 @@ class UnixConnection(HTTPConnection):
 def is_transient(error: Exception) -> bool:
     """True if the same request may succeed later. Waiting mends no certificate or wrong port."""
     if isinstance(error, Refused):
-        return error.status in TRANSIENT_STATUSES
+        # A proxy gives 504 while its node is silent. The node's own 504 has a word.
+        return error.status in TRANSIENT_STATUSES or (error.status, error.error) == (504, "unknown")
     if isinstance(error, ssl.SSLError):
-        return isinstance(error, ssl.SSLEOFError | ssl.SSLSyscallError | ssl.SSLZeroReturnError)
+        return isinstance(error, CLOSED)
     return isinstance(error, OSError | HTTPException)
 
 
@@ -65,6 +70,51 @@ def insist(patience_s: float, attempt: Callable[[], T]) -> T:
         time.sleep(RETRY_PAUSE_S)
 
 
+def successful(response: HTTPResponse) -> HTTPResponse:
+    """Gives the response, or raises the refusal that it is."""
+    if response.status < 300:
+        return response
+    try:
+        problem = json.loads(response.read())
+        refusal = Refused(response.status, problem["error"], problem["message"])
+    except (ValueError, KeyError, TypeError):
+        refusal = Refused(response.status, "unknown", f"{response.status} {response.reason}")
+    raise refusal
+
+
+def send_part(sock: socket.socket, response: HTTPResponse, part: bytes) -> bool:
+    """Sends one chunk of a body. False if the node has answered already, or has hung up."""
+    timeout_s = sock.gettimeout()
+    try:
+        sock.settimeout(0)
+        # A readable socket shows no answer, since TLS has messages of its own.
+        with suppress(ssl.SSLWantReadError, ssl.SSLWantWriteError):
+            if response.fp.peek(1):
+                return False
+        sock.settimeout(timeout_s)
+        sock.sendall(b"%X\r\n%b\r\n" % (len(part), part))
+    except CLOSED:
+        return False
+    finally:
+        sock.settimeout(timeout_s)
+    return True
+
+
+def send_parts(sock: socket.socket, parts: Iterator[bytes]) -> HTTPResponse:
+    """Sends each part of a body as it is given, until the node answers. Gives that answer."""
+    response = HTTPResponse(sock)
+    try:
+        # An empty chunk ends the body.
+        for part in chain(filter(None, parts), [b""]):
+            if not send_part(sock, response, part):
+                break
+        response.begin()
+    except BaseException:
+        response.close()
+        raise
+    return response
+
+
 class Transport:
     """Makes requests to one node. It uses no proxy, which would see the token."""
 
@@ -76,9 +126,13 @@ class Transport:
             raise ValueError("a certificate has no effect without TLS; write https://HOST:PORT")
         is_tls = self.url.scheme == "https"
         self.tls = ssl.create_default_context(cafile=ca_file) if is_tls else None
+        if self.tls and ca_file is not None:
+            # Without this, OpenSSL trusts only those of the certificates that sign themselves.
+            self.tls.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
         self.prefix = "" if self.url.scheme == "unix" else self.url.path.rstrip("/")
         self.authorization = {"Authorization": f"Bearer {token}"}
-        self.idle: list[HTTPConnection] = []
+        # Each connection is listed with the process that opened it.
+        self.idle: list[tuple[int, HTTPConnection]] = []
 
     def connection(self) -> HTTPConnection:
         if self.url.scheme == "unix":
@@ -92,7 +146,7 @@ class Transport:
         connection: HTTPConnection,
         method: str,
         path: str,
-        body: Iterable[bytes] | bytes | None,
+        body: Iterator[bytes] | bytes | None,
         headers: Mapping[str, str],
         wait_s: float,
     ) -> HTTPResponse:
@@ -100,16 +154,27 @@ class Transport:
         connection.timeout = wait_s + GRACE_S
         if connection.sock:
             connection.sock.settimeout(connection.timeout)
-        connection.request(method, self.prefix + path, body, {**headers, **self.authorization})
-        response = connection.getresponse()
-        if response.status < 300:
-            return response
+        path, headers = self.prefix + path, {**headers, **self.authorization}
+        if isinstance(body, Iterator):
+            connection.request(method, path, None, {**headers, "Transfer-Encoding": "chunked"})
+            return successful(send_parts(connection.sock, body))
         try:
-            problem = json.loads(response.read())
-            refusal = Refused(response.status, problem["error"], problem["message"])
-        except (ValueError, KeyError, TypeError):
-            refusal = Refused(response.status, "unknown", f"{response.status} {response.reason}")
-        raise refusal
+            connection.request(method, path, body, headers)
+        except CLOSED:
+            if connection.sock:
+                with suppress(OSError, HTTPException):
+                    successful(connection.getresponse())
+            raise
+        return successful(connection.getresponse())
+
+    def take_idle(self) -> HTTPConnection:
+        """Gives an idle connection of this process, or raises IndexError."""
+        while True:
+            owner, connection = self.idle.pop()
+            if owner == os.getpid():
+                return connection
+            # Processes that share a connection would read each other's answers.
+            connection.close()
 
     def call(
         self, method: str, path: str, body: bytes | None, headers: Mapping[str, str], wait_s: float
@@ -117,7 +182,7 @@ class Transport:
         """Gives the whole of a successful answer."""
         while True:
             try:
-                connection, was_idle = self.idle.pop(), True
+                connection, was_idle = self.take_idle(), True
             except IndexError:
                 connection, was_idle = self.connection(), False
             is_sound = False
@@ -129,17 +194,17 @@ class Transport:
                 # The node may close a connection on which it has refused a body.
                 is_sound = not body and refusal.error != "unknown"
                 raise
-            except (ConnectionError, ssl.SSLEOFError):
+            except CLOSED:
                 # The node may have closed it while it was idle.
                 if not was_idle:
                     raise
             finally:
                 if is_sound and len(self.idle) < MAX_IDLE_CONNECTIONS:
-                    self.idle.append(connection)
+                    self.idle.append((os.getpid(), connection))
                 else:
                     connection.close()
 
     def close(self) -> None:
         idle, self.idle = self.idle, []
-        for connection in idle:
+        for _, connection in idle:
             connection.close()

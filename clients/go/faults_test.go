@@ -1,0 +1,77 @@
+package swell
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// streamIdly gives the error of a stream whose source never has a byte.
+func streamIdly(ctx context.Context, t *testing.T, node http.HandlerFunc) error {
+	source, builder := io.Pipe()
+	limit := time.AfterFunc(20*time.Second, func() { builder.Close() })
+	_, err := serve(t, node).Stream(ctx, 1, io.NopCloser(source), 0)
+	if !limit.Stop() {
+		t.Fatal("the stream waited for its source")
+	}
+	builder.Close()
+	return err
+}
+
+func TestAnIdleStreamEndsWithItsContext(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	err := streamIdly(ctx, t, func(_ http.ResponseWriter, r *http.Request) {
+		cancel()
+		io.Copy(io.Discard, r.Body)
+	})
+	if !errors.Is(err, context.Canceled) {
+		t.Fatal(err)
+	}
+}
+
+func TestAnIdleStreamEndsWithItsNode(t *testing.T) {
+	t.Parallel()
+	err := streamIdly(t.Context(), t, func(w http.ResponseWriter, _ *http.Request) {
+		connection, _, _ := http.NewResponseController(w).Hijack()
+		connection.Close()
+	})
+	if err == nil || errors.Is(err, context.Canceled) {
+		t.Fatal(err)
+	}
+}
+
+func TestOnlyAProxysTimeoutIsRepeated(t *testing.T) {
+	var tries atomic.Int32
+	client := serve(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusGatewayTimeout)
+		if tries.Add(1) == 2 {
+			fmt.Fprint(w, `{"error":"not_dispersed"}`)
+		}
+	})
+	if _, err := client.PublishDispersed(t.Context(), 1, nil, 0); !errors.Is(err, ErrNotDispersed) {
+		t.Fatal(err)
+	}
+}
+
+func TestFollowReportsOnlyEventsThatAreLost(t *testing.T) {
+	const event = "data: {\"type\":%q}\nid: a-%d\n\n"
+	got := firstEvents(t, 2, 0, fmt.Sprintf(event+event+event, "wanted", 1, lagged, 1, lagged, 5))
+	if got[1].ID != "a-5" {
+		t.Fatal(got[1].ID)
+	}
+}
+
+func TestAStreamThatIsCutBetweenSlicesHasNoGoodEnd(t *testing.T) {
+	client := serve(t, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "\x00\x00\x00\x01a") })
+	_, err := client.ReadStream(t.Context(), 1, "", 0, func([]byte) error { return nil })
+	if !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Fatal(err)
+	}
+}
