@@ -22,7 +22,7 @@ from pathlib import Path
 # So that this runs from a checkout, without `pip install clients/python`.
 sys.path.append(str(Path(__file__).resolve().parent.parent / "clients/python"))
 
-from swell_client import Swell
+from swell_client import Refused, Swell
 
 WAIT_MS = 30_000
 
@@ -34,14 +34,22 @@ def connect(folder: Path) -> Swell:
     return node
 
 
-def add_vertex(node: Swell, slot: int, parents: list[bytes], batch_bytes: int) -> bytes:
-    """Checks the parents' certificates, publishes a vertex, and returns its own certificate."""
+def add_vertex(node: Swell, slot: int, parents: list[bytes], batch_bytes: int) -> bytes | None:
+    """Checks the parents' certificates, publishes a vertex, and returns its own certificate.
+
+    It returns None if the validator used or reserved this slot before a restart.
+    """
     for parent in parents:
         if node.verify_certificate(parent)["slot"] != slot - 1:
             raise ValueError("a parent is not of the round before")
     links = b"".join(len(parent).to_bytes(2, "big") + parent for parent in parents)
     vertex = len(parents).to_bytes(2, "big") + links + os.urandom(batch_bytes)
-    root = node.publish(slot, vertex, dispersed=False)["root"]
+    try:
+        root = node.publish(slot, vertex, dispersed=False)["root"]
+    except Refused as refusal:
+        if refusal.error != "already_signed":
+            raise
+        return None
     return node.certificate(root, WAIT_MS, two_thirds=True)
 
 
@@ -53,15 +61,21 @@ def main() -> None:
     args = parser.parse_args()
 
     nodes = [connect(folder) for folder in sorted(args.network.glob("validator-*"))]
-    first = max(node.status()["slot"] for node in nodes) + 1
+    # A restarted node guesses its slot, and guesses low. A real chain would know its own.
+    slot = max(node.status()["slot"] for node in nodes)
+    quorum, rounds = 2 * len(nodes) // 3 + 1, 0
     parents: list[bytes] = []
     start = time.monotonic()
     with ThreadPoolExecutor(len(nodes)) as pool:
-        for slot in range(first, first + args.rounds):
+        while rounds < args.rounds:
+            slot += 1
             for node in nodes:
                 node.advance_slot(slot)
             step = partial(add_vertex, slot=slot, parents=parents, batch_bytes=args.batch_bytes)
-            parents = list(pool.map(step, nodes))[: 2 * len(nodes) // 3 + 1]
+            vertices = [vertex for vertex in pool.map(step, nodes) if vertex]
+            # After a round with too few vertices, the DAG begins again.
+            parents = vertices[:quorum] if len(vertices) >= quorum else []
+            rounds += bool(parents)
     seconds = time.monotonic() - start
 
     # Consensus would now order the DAG, and every validator can read any vertex that is certified.
