@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"swell"
 )
@@ -26,8 +27,13 @@ func checksum(root swell.Root, payload []byte) []byte {
 	return fmt.Appendf(nil, "%s %x\n", root, sha256.Sum256(payload))
 }
 
+// keeping is held during a write. A repair may write the payload that is being settled, by the same temporary file.
+var keeping sync.Mutex
+
 // keep returns once the payload would outlast a power cut.
 func (a archive) keep(root swell.Root, payload []byte) error {
+	keeping.Lock()
+	defer keeping.Unlock()
 	if err := writeWhole(a.path(root), payload); err != nil {
 		return err
 	}

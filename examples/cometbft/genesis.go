@@ -105,7 +105,10 @@ func writeRoster(folder string, p plan, hosts []host, members []types.GenesisVal
 	roster, state := filepath.Join(folder, "roster.toml"), &genesisState{Keys: map[string]string{}}
 	create := []string{"roster", "new", roster, "--rounds-per-height", strconv.Itoa(roundsPerHeight),
 		"--last-slot", strconv.Itoa(slotsPerEpoch - 1), "--slot-ms", strconv.FormatInt(p.pause.Milliseconds(), 10)}
+	// This is Swell's default. No height is shorter than the pause.
+	state.RetainedHeights = max(100, uint64(10*time.Minute/max(p.pause, time.Millisecond)))
 	if p.retained > 0 {
+		state.RetainedHeights = uint64(p.retained)
 		create = append(create, "--retained-slots", strconv.Itoa(p.retained))
 	}
 	for i, h := range hosts {

@@ -194,7 +194,7 @@ func (n *network) take(r report) error {
 			}
 		}
 		// A restarted validator may execute a height again, but may skip none.
-		if r.Height > n.heights[r.validator]+1 || r.Bytes != n.payloadBytes || !bytes.Equal(r.Hash, n.hashes[r.Height]) {
+		if r.Height > n.heights[r.validator]+1 || !bytes.Equal(r.Hash, n.hashes[r.Height]) {
 			return fmt.Errorf("validator %d differs from the others at height %d", r.validator, r.Height)
 		}
 		n.heights[r.validator] = r.Height

@@ -3,6 +3,7 @@ package main
 // All that joins CometBFT to Swell is in this file.
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -12,6 +13,7 @@ import (
 	"log"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	rpc "github.com/cometbft/cometbft/rpc/client/http"
@@ -25,12 +27,14 @@ const (
 	roundsPerHeight = 1000
 	// slotsPerEpoch is how long one validator set lasts: a hundred heights.
 	slotsPerEpoch = 100 * roundsPerHeight
-	// patience is how long a call to Swell may take, and how long a vote waits for its payload.
+	// patience is how long a call to Swell may take, and how long a first round's vote waits for its payload.
 	patience = 5 * time.Second
 	// lookahead is how many blocks a validator that is behind fetches at once.
 	lookahead = 12
 	// hintGap is the time between two questions to peers for a later block's root.
 	hintGap = 250 * time.Millisecond
+	// retryGap is the time between two tries to settle a block.
+	retryGap = 250 * time.Millisecond
 )
 
 // A reference is the only transaction of a CometBFT block: a slot, and a root.
@@ -55,6 +59,8 @@ type genesisState struct {
 	// Keys has each validator's Swell key by its consensus address.
 	Keys       map[string]string
 	Validators []swell.Validator
+	// RetainedHeights is Swell's retention.
+	RetainedHeights uint64
 }
 
 // sidecar is the carrier that uses a Swell node.
@@ -68,6 +74,8 @@ type sidecar struct {
 	peers     []*rpc.HTTP
 	// turn has the slot of the last round that is this validator's, once Swell has been told of it.
 	turn chan uint64
+	// round is the number of the current round within its height.
+	round atomic.Int32
 	// votedAt and hintedAt are the last heights for which it has voted, and has fetched ahead.
 	votedAt, hintedAt int64
 	// givenEpoch is the last epoch whose set Swell is known to have. The roster has that of epoch 0.
@@ -75,12 +83,17 @@ type sidecar struct {
 	giving     sync.Mutex
 }
 
-// begin begins a slot, once Swell has the validator sets of its epoch and the next. Each names its last
-// slot, so a node that has missed one cannot act on old stakes. A real chain would read them from its state.
+// begin gives Swell the validator sets of the retained slots and of the next epoch, and begins a slot. Each names
+// its last slot, so a node that has missed one cannot act on old stakes. A real chain would read them from its state.
 func (s *sidecar) begin(ctx context.Context, slot uint64) error {
 	s.giving.Lock()
 	defer s.giving.Unlock()
-	for epoch := max(s.givenEpoch+1, slot/slotsPerEpoch); epoch <= slot/slotsPerEpoch+1; epoch++ {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	// Swell keeps blocks a little longer than it promises.
+	oldest := slot - min(slot, s.genesis.RetainedHeights*roundsPerHeight+slotsPerEpoch)
+	var failure error
+	for epoch := max(s.givenEpoch+1, oldest/slotsPerEpoch); epoch <= slot/slotsPerEpoch+1; epoch++ {
 		err := s.node.SetValidators(ctx, swell.ValidatorSet{
 			FirstSlot:     epoch * slotsPerEpoch,
 			LastSlot:      (epoch+1)*slotsPerEpoch - 1,
@@ -88,12 +101,19 @@ func (s *sidecar) begin(ctx context.Context, slot uint64) error {
 			ToldProposers: true,
 			Validators:    s.genesis.Validators,
 		})
-		if err != nil {
-			return err
+		// A node with a full disk uses a set that it cannot save. So go on, and give it again next time.
+		if failure = cmp.Or(failure, err); failure == nil {
+			s.givenEpoch = epoch
 		}
-		s.givenEpoch = epoch
 	}
-	return s.node.AdvanceSlot(ctx, slot)
+	return errors.Join(failure, s.node.AdvanceSlot(ctx, slot))
+}
+
+// forgetGiven has the next begin give every set again.
+func (s *sidecar) forgetGiven() {
+	s.giving.Lock()
+	defer s.giving.Unlock()
+	s.givenEpoch = 0
 }
 
 // onRound tells Swell of a round and its proposer. CometBFT says who that is only as the round begins.
@@ -101,6 +121,7 @@ func (s *sidecar) onRound(ctx context.Context, round types.EventDataNewRound) {
 	if round.Round >= roundsPerHeight {
 		return
 	}
+	s.round.Store(round.Round)
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	slot := uint64(round.Height)*roundsPerHeight + uint64(round.Round)
@@ -116,11 +137,12 @@ func (s *sidecar) onRound(ctx context.Context, round types.EventDataNewRound) {
 	}
 }
 
-// room keeps to Swell's advice while the network has a backlog.
+// room keeps to Swell's advice while the network has a backlog, and after a failed round, which
+// may have outlasted its backlog.
 func (s *sidecar) room(ctx context.Context, wanted int) int {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if status, err := s.node.Status(ctx); err == nil && status.BacklogS > 0 {
+	if status, err := s.node.Status(ctx); err == nil && (status.BacklogS > 0 || s.round.Load() > 0) {
 		return min(wanted, int(status.AdvisedBlockBytes))
 	}
 	return wanted
@@ -148,9 +170,11 @@ func (s *sidecar) await(ctx context.Context, height int64, tx []byte) ([]byte, e
 		return nil, err
 	}
 	s.votedAt = height
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	// The wait grows with each round, as CometBFT's own do, so that in the end it suits any link.
+	wait := patience + time.Duration(s.round.Load())*patience/5
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	return s.node.Get(ctx, ref.root, ref.slot, patience)
+	return s.node.Get(ctx, ref.root, ref.slot, wait)
 }
 
 // secure has Swell sync a payload, and retain it from this height on. A get promises neither: the
@@ -171,24 +195,31 @@ func (s *sidecar) settle(ctx context.Context, height int64, tx []byte) ([]byte, 
 	if payload, isSound, _ := s.archive.read(ref.root); isSound {
 		return payload, nil
 	}
-	if s.votedAt < height-1 {
-		// It is catching up, and sees no rounds. A decided block shows that its height has begun.
-		if err := s.begin(ctx, uint64(height)*roundsPerHeight); err != nil {
-			return nil, err
+	isBehind := s.votedAt < height-1
+	// CometBFT stops for good at an error, so all that may pass is tried again.
+	for ; ; isBehind = true {
+		if isBehind {
+			s.catchUp(ctx, height)
 		}
-		for s.hintedAt = max(s.hintedAt, height); s.hintedAt < height+lookahead; s.hintedAt++ {
-			go s.fetchAhead(ctx, s.hintedAt+1)
-		}
-	}
-	for {
 		payload, err := s.node.Get(ctx, ref.root, ref.slot, patience)
 		if err == nil {
-			return payload, s.archive.keep(ref.root, payload)
+			err = s.archive.keep(ref.root, payload)
 		}
-		if errors.Is(err, swell.ErrInvalid) || ctx.Err() != nil {
-			return nil, err
+		if err == nil || errors.Is(err, swell.ErrInvalid) || ctx.Err() != nil {
+			return payload, err
 		}
 		log.Printf("height %d: still waiting: %v", height, err)
+		time.Sleep(retryGap)
+	}
+}
+
+// catchUp is for a validator that sees no rounds. A decided block shows that its height has begun.
+func (s *sidecar) catchUp(ctx context.Context, height int64) {
+	if err := s.begin(ctx, uint64(height)*roundsPerHeight); err != nil {
+		log.Printf("height %d: Swell was not told: %v", height, err)
+	}
+	for s.hintedAt = max(s.hintedAt, height); s.hintedAt < height+lookahead; s.hintedAt++ {
+		go s.fetchAhead(ctx, s.hintedAt+1)
 	}
 }
 
@@ -214,6 +245,10 @@ func (s *sidecar) fetchAhead(ctx context.Context, height int64) {
 // for as long as it waits, so events that are lost cost only time.
 func (s *sidecar) serveArchive(ctx context.Context) error {
 	return s.node.Follow(ctx, func(event swell.Event) {
+		if event.Type == "lagged" {
+			// The node may have restarted, with another disk.
+			s.forgetGiven()
+		}
 		if event.Type != "wanted" {
 			return
 		}
