@@ -3,9 +3,13 @@
 //! The roster holds everything that validators must agree on, and is the same file everywhere. The
 //! config holds what is one operator's own business.
 
+mod end_marks;
+
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -172,7 +176,7 @@ impl ConfigFile {
 
     /// Writes the config.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
-        write_toml(path, self)
+        write_file(path, &to_toml(path, self)?)
     }
 }
 
@@ -207,14 +211,16 @@ impl RosterFile {
             let problem = "there is no such file; put the network's roster here, or set `roster`";
             return Err(FileError::new(path, problem));
         }
-        let roster: Self = read_toml(path)?;
+        let text = read_text(path)?;
+        end_marks::check(&text).map_err(|problem| FileError::new(path, problem))?;
+        let roster: Self = parse_toml(path, &text)?;
         roster.check().map_err(|problem| FileError::new(path, problem))?;
         Ok(roster)
     }
 
     /// Writes the roster.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
-        write_toml(path, self)
+        write_file(path, &end_marks::add(&to_toml(path, self)?))
     }
 
     /// A few digits by which operators can tell whether they hold the same roster.
@@ -271,8 +277,15 @@ pub fn resolve(folder: &Path, path: &Path) -> Result<PathBuf, FileError> {
         },
         (Some(b'~'), _) => refuse("only ~/ is expanded, and not ~NAME"),
         (Some(b'$' | b'%'), _) => refuse("variables are not expanded here"),
+        _ if has_variable(path) && !literal.exists() => refuse("variables are not expanded here"),
         _ => Ok(literal),
     }
+}
+
+/// True if the path has `$NAME`, `${NAME}` or `$(NAME)` anywhere.
+fn has_variable(path: &Path) -> bool {
+    let mut pairs = path.as_os_str().as_encoded_bytes().windows(2);
+    pairs.any(|it| it[0] == b'$' && (it[1].is_ascii_alphabetic() || b"_{(".contains(&it[1])))
 }
 
 /// Few enough digits to read aloud. They show mistakes, and are no proof against an enemy.
@@ -317,12 +330,22 @@ pub fn read_token(path: &Path) -> Result<String, FileError> {
     Ok(token)
 }
 
+/// A pipe gives its secret once, and a second read would wait for ever. So the process remembers it.
 pub(crate) fn read_secret(path: &Path) -> Result<String, FileError> {
+    static PIPED: Mutex<BTreeMap<PathBuf, String>> = Mutex::new(BTreeMap::new());
+    let piped = || PIPED.lock().unwrap_or_else(PoisonError::into_inner);
+    let is_pipe = !path.is_file();
+    if let Some(secret) = piped().get(path).filter(|_| is_pipe) {
+        return Ok(secret.clone());
+    }
     let text = read_text(path)?;
     if !permissions::is_private(path) {
         let problem = "other users can read this secret; run chmod 600 on it, or in Kubernetes \
                        mount it with defaultMode 0440 and an fsGroup";
         return Err(FileError::new(path, problem));
+    }
+    if is_pipe {
+        piped().insert(path.into(), text.trim().into());
     }
     Ok(text.trim().into())
 }
@@ -342,9 +365,13 @@ pub fn read_text(path: &Path) -> Result<String, FileError> {
 
 /// Reads a TOML file. An error names the line, and does not quote the file.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
-    let text = read_text(path)?;
+    parse_toml(path, &read_text(path)?)
+}
+
+/// Does as [`read_toml`], with the `text` that was read from `path`.
+pub fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, FileError> {
     // The parser's error quotes the file, which may be a secret that was given by mistake.
-    toml::from_str(&text).map_err(|error| {
+    toml::from_str(text).map_err(|error| {
         if text.split_whitespace().count() == 1 {
             return FileError::new(path, "this looks like a key or a token; give a TOML file");
         }
@@ -354,9 +381,8 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
     })
 }
 
-fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), FileError> {
-    let text = toml::to_string(value).map_err(|error| FileError::new(path, error))?;
-    write_file(path, &text)
+fn to_toml(path: &Path, value: &impl Serialize) -> Result<String, FileError> {
+    toml::to_string(value).map_err(|error| FileError::new(path, error))
 }
 
 fn cannot_write(path: &Path, error: &io::Error) -> FileError {

@@ -5,12 +5,15 @@
 //! A thread of its own sees to both limits, whatever the disk and the clients do.
 //! SIGHUP reads the roster, the list of followers and the certificate again.
 
+mod epochs;
+
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use swell_protocol::PublicKey;
 use swell_protocol::wire::VERSIONS;
 use swell_store::FORMAT_VERSION;
 use tokio::runtime::Runtime;
@@ -23,9 +26,10 @@ use crate::config::{self, ConfigFile, FileError, RosterFile};
 use crate::driver::sets::Source;
 use crate::error::Error;
 use crate::handle::{MAX_BLOCKING_JOBS, Node};
-use crate::http::Server;
+use crate::http::{Server, Tls};
 use crate::start_error::StartError;
 use crate::status::{Mismatch, RosterPrints};
+use crate::validators::ValidatorSet;
 
 /// How long a stop waits for this node's own block, and how often it looks. A block that is not
 /// dispersed within a slot has failed anyway, and `docker stop` kills after 10 s.
@@ -120,8 +124,8 @@ pub fn run(
     if let Some(path) = &config.api_socket {
         api = api.with_unix_socket(path)?;
     }
-    let key_now = || config::read_key(&config.key_file).ok().map(|key| key.public());
-    let key = key_now();
+    let key = config::read_key(&config.key_file).ok().map(|key| key.public());
+    let secrets = Arc::new(Secrets { key, token, read_only_token, tls: tls.map(|it| it.1) });
     let monitor = config.monitor.map(Server::bind_monitor).transpose()?;
     runtime.block_on(async {
         let node = builder.start()?;
@@ -147,20 +151,13 @@ pub fn run(
                 reload_followers(&node, &mut in_use, &file).await;
                 let (followers, other_followers) =
                     (in_use.followers.clone(), in_use.other_followers);
-                let changes = [
-                    ("config", ConfigFile { followers, other_followers, ..file } != in_use),
-                    ("token", config::read_token(&config.token_file).is_ok_and(|it| it != token)),
-                    (
-                        "read-only token",
-                        config.read_only_token().is_ok_and(|it| it != read_only_token),
-                    ),
-                    ("key", key_now().is_some_and(|now| Some(now) != key)),
-                ];
-                for (what, _) in changes.into_iter().filter(|(_, has_changed)| *has_changed) {
-                    tracing::warn!("the {what} has changed, and only a restart takes that");
-                }
-                if let Some(Err(error)) = tls.as_ref().map(|(_, tls)| tls.reload()) {
-                    tracing::error!(%error, "the old certificate stays in use");
+                warn_if_changed(
+                    "config",
+                    ConfigFile { followers, other_followers, ..file } != in_use,
+                );
+                let (secrets, paths) = (secrets.clone(), config.clone());
+                if let Err(error) = apart(move || secrets.reload(&paths)).await {
+                    tracing::error!(%error, "the secrets were not read again");
                 }
                 if let Err(error) = reload(&node, &config.roster).await {
                     tracing::error!(error, "the roster was not reloaded");
@@ -182,6 +179,35 @@ pub fn run(
         tracing::info!("stopped");
         node.take_refusal().map_or(Ok(()), Err)
     })
+}
+
+/// The secrets with which the node started.
+struct Secrets {
+    key: Option<PublicKey>,
+    token: String,
+    read_only_token: Option<String>,
+    tls: Option<Tls>,
+}
+
+impl Secrets {
+    /// Takes a renewed certificate, and warns of other changes. It waits for the disk.
+    fn reload(&self, config: &ConfigFile) {
+        let token = config::read_token(&config.token_file);
+        warn_if_changed("token", token.is_ok_and(|it| it != self.token));
+        let token = config.read_only_token();
+        warn_if_changed("read-only token", token.is_ok_and(|it| it != self.read_only_token));
+        let key = config::read_key(&config.key_file);
+        warn_if_changed("key", key.is_ok_and(|it| Some(it.public()) != self.key));
+        if let Some(Err(error)) = self.tls.as_ref().map(Tls::reload) {
+            tracing::error!(%error, "the old certificate stays in use");
+        }
+    }
+}
+
+fn warn_if_changed(what: &str, has_changed: bool) {
+    if has_changed {
+        tracing::warn!("the {what} has changed, and only a restart takes that");
+    }
 }
 
 /// If the system refuses, the API makes do with fewer connections.
@@ -254,12 +280,26 @@ async fn reload(node: &Node, path: &Path) -> Result<(), Box<dyn std::error::Erro
     if let Err(mismatch @ (Mismatch::Settings | Mismatch::Differs(_))) = compare(prints).await? {
         return Err(mismatch.into());
     }
+    let file = roster.clone();
+    let sets = move || file.epochs.iter().cloned().map(ValidatorSet::try_from).collect();
+    let sets: Result<Vec<_>, _> = apart(sets).await?;
+    let mut sets = sets?;
+    epochs::check_network(node, &sets).await?;
+    sets.retain(|set| set.first_slot >= oldest);
+    for set in &sets {
+        epochs::check_fit(node, set.clone()).await?;
+    }
     let mut unwritten = None;
-    for epoch in roster.epochs.iter().filter(|epoch| epoch.first_slot >= oldest) {
-        match node.give_set(epoch.clone().try_into()?, Source::Roster).await {
+    for set in sets {
+        let slot = set.first_slot;
+        match node.give_set(set, Source::Roster).await {
             // It is in use, and the node goes on trying to write it.
             Err(Error::EpochNotKept(cause)) => unwritten = Some(cause),
-            outcome => outcome?,
+            Err(error) => {
+                tracing::error!(%error, "reloaded only the roster's epochs before slot {slot}");
+                return Ok(());
+            }
+            Ok(()) => {}
         }
     }
     if let Some(cause) = unwritten {

@@ -48,8 +48,11 @@ pub fn lock(path: &Path) -> io::Result<Option<File>> {
     Ok(None)
 }
 
-/// Syncs a file that somebody else has written, and its name.
+/// Syncs a file that somebody else has written, and its name. A pipe is left alone, since opening it would wait.
 pub fn sync(path: &Path) -> io::Result<()> {
+    if !fs::metadata(path)?.is_file() {
+        return Ok(());
+    }
     File::open(path)?.sync_all()?;
     sync_folder_of(&fs::canonicalize(path)?)
 }

@@ -33,7 +33,9 @@ impl FromStr for Upstream {
             BadAddress::Port => BadFollowing::Syntax,
             fault => BadFollowing::Address(fault),
         })?;
-        Ok(Self { key: key.parse().map_err(BadFollowing::Key)?, address: address.map(Into::into) })
+        let key = key.parse().map_err(BadFollowing::Key)?;
+        check_key(&key)?;
+        Ok(Self { key, address: address.map(Into::into) })
     }
 }
 
@@ -85,6 +87,9 @@ pub enum BadFollowing {
          that validator has left, follow with a new key and an empty data directory"
     )]
     InRoster,
+    /// Nobody can have this key.
+    #[error("{0} is no Ed25519 key; check its digits")]
+    NoKey(PublicKey),
     /// There are too many followers.
     #[error("a node serves {MAX_FOLLOWERS} followers at most; let some of them follow others")]
     Followers,
@@ -105,6 +110,7 @@ impl Following {
         if self.upstreams.len() > Live::MAX_UPSTREAMS || keys.iter().enumerate().any(is_repeated) {
             return Err(BadFollowing::Upstreams);
         }
+        self.upstreams.iter().try_for_each(|it| check_key(&it.key))?;
         check_followers(&self.followers, self.other_followers)
     }
 
@@ -126,7 +132,11 @@ impl Following {
 
 pub(crate) fn check_followers(listed: &[PublicKey], others: usize) -> Result<(), BadFollowing> {
     let fit = listed.len().saturating_add(others) <= MAX_FOLLOWERS;
-    if fit { Ok(()) } else { Err(BadFollowing::Followers) }
+    if fit { listed.iter().try_for_each(check_key) } else { Err(BadFollowing::Followers) }
+}
+
+fn check_key(key: &PublicKey) -> Result<(), BadFollowing> {
+    if key.is_well_formed() { Ok(()) } else { Err(BadFollowing::NoKey(*key)) }
 }
 
 /// Who may have one [`FollowerId`].

@@ -85,7 +85,7 @@ impl EpochPrint {
 }
 
 impl RosterPrints {
-    /// Finds the first way in which they differ from `roster`. Either may have dropped old epochs.
+    /// Finds the worst way in which they differ from `roster`. Either may have dropped old epochs.
     pub fn compare(&self, roster: &RosterFile) -> Result<(), Mismatch> {
         let epochs = &roster.epochs;
         if self.settings != Settings::of_roster(roster).print()
@@ -94,13 +94,16 @@ impl RosterPrints {
             return Err(Mismatch::Settings);
         }
         let oldest_held = self.epochs.first().map_or(0, |held| held.first_slot);
+        let mut lacked = None;
         for epoch in epochs.iter().filter(|epoch| epoch.first_slot >= oldest_held) {
-            let held = self.epochs.iter().find(|held| held.first_slot == epoch.first_slot);
-            if held.ok_or(Mismatch::Lacks(epoch.first_slot))?.fingerprint
-                != Some(fingerprint(epoch))
-            {
-                return Err(Mismatch::Differs(epoch.first_slot));
+            match self.epochs.iter().find(|held| held.first_slot == epoch.first_slot) {
+                None => lacked = lacked.or(Some(epoch.first_slot)),
+                Some(held) if held.fingerprint == Some(fingerprint(epoch)) => {}
+                Some(_) => return Err(Mismatch::Differs(epoch.first_slot)),
             }
+        }
+        if let Some(first_slot) = lacked {
+            return Err(Mismatch::Lacks(first_slot));
         }
         let listed: Vec<_> = epochs.iter().map(|epoch| epoch.first_slot).collect();
         let mut held = self.epochs.iter().map(|held| held.first_slot);

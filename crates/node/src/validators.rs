@@ -16,7 +16,7 @@ pub const MAX_FUTURE_EPOCHS: usize = 16;
 pub const MAX_SLOT: Slot = i64::MAX as Slot;
 
 /// Ten times the size that Swell is designed for.
-const MAX_VALIDATORS: usize = 10_000;
+pub(crate) const MAX_VALIDATORS: usize = 10_000;
 
 /// A turn for every slot of two months, at 6 s a slot. A written set then still fits its file.
 const MAX_TURNS: usize = 1_000_000;

@@ -15,8 +15,8 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let key = read_key(&ConfigFile::load(&args.config)?.key_file)?;
-    println!("bls = \"{}\"", String::from(key.bls().public()));
-    eprintln!(
+    say!("bls = \"{}\"", String::from(key.bls().public()))?;
+    note!(
         "Add this line to the validator's entry.toml, and give that to `swell roster change --add`."
     );
     Ok(ExitCode::SUCCESS)

@@ -48,7 +48,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
                     "invalid" => INVALID,
                     _ => return Err(refusal(problem)),
                 };
-                eprintln!("{}: {}", problem.error, problem.message);
+                note!("{}: {}", problem.error, problem.message);
                 return Ok(code.into());
             }
         };

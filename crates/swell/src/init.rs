@@ -65,10 +65,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
     let config = folder(0).join("config.toml");
     let config = config.display();
-    println!("Wrote a roster and {} validators to {}.", members.len(), out.display());
-    println!("Start each, and then publish at any:\n");
-    println!("    swell run --config {config}");
-    println!("    swell publish FILE --config {config}");
+    say!("Wrote a roster and {} validators to {}.", members.len(), out.display())?;
+    say!("Start each, and then publish at any:\n")?;
+    say!("    swell run --config {config}")?;
+    say!("    swell publish FILE --config {config}")?;
     Ok(ExitCode::SUCCESS)
 }
 

@@ -47,7 +47,7 @@ pub struct Ahead {
 pub fn known(args: Known) -> Result<ExitCode> {
     let client = Client::new(args.target, Duration::ZERO)?;
     let given = give(&client, "/v1/known", &args.files.read()?)?;
-    eprintln!("the validator knows of {given}");
+    note!("the validator knows of {given}");
     Ok(ExitCode::SUCCESS)
 }
 
@@ -57,8 +57,8 @@ pub fn ahead(args: Ahead) -> Result<ExitCode> {
     let items = args.files.read()?;
     let slot = args.slot.map_or_else(|| await_turn(&client, AHEAD_SLOTS), Ok)?;
     let given = give(&client, &format!("/v1/slots/{slot}/ahead"), &items)?;
-    eprintln!("sending {given} ahead for slot {slot}");
-    println!("{slot}");
+    note!("sending {given} ahead for slot {slot}");
+    say!("{slot}")?;
     Ok(ExitCode::SUCCESS)
 }
 

@@ -82,25 +82,25 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let note = "# This node is a follower, and gets every block from these.";
         let rest = std::fs::read_to_string(&config)?;
         write_file(&config, &format!("{rest}\n{note}\nupstreams = {upstreams}\n"))?;
-        eprintln!("Wrote a key, a token and {}. The public key is:\n", config.display());
-        println!("{}", key.public());
-        eprintln!("\nHave each upstream's operator add it to `followers`.");
+        note!("Wrote a key, a token and {}. The public key is:\n", config.display());
+        say!("{}", key.public())?;
+        note!("\nHave each upstream's operator add it to `followers`.");
         return Ok(next_steps(&out.join(roster), &config));
     }
     let bls = Some(key.bls().public());
     let entry = Entry { validator: entry, bls, consensus: args.consensus }.to_toml()?;
     write_file(&entry_file, &entry)?;
 
-    eprintln!("Wrote a key, a token and {}. The roster entry is:\n", config.display());
-    print!("{entry}");
-    eprintln!("\nSend it ({}) to whoever keeps the roster.", entry_file.display());
+    note!("Wrote a key, a token and {}. The roster entry is:\n", config.display());
+    say!("{}", entry.trim_end())?;
+    note!("\nSend it ({}) to whoever keeps the roster.", entry_file.display());
     Ok(next_steps(&out.join(roster), &config))
 }
 
 fn next_steps(roster: &Path, config: &Path) -> ExitCode {
-    eprintln!("Put the network's roster at {}, and then:\n", roster.display());
-    eprintln!("    swell doctor --config {}", config.display());
-    eprintln!("    swell run --config {}", config.display());
+    note!("Put the network's roster at {}, and then:\n", roster.display());
+    note!("    swell doctor --config {}", config.display());
+    note!("    swell run --config {}", config.display());
     ExitCode::SUCCESS
 }
 

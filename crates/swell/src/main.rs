@@ -1,5 +1,10 @@
 //! The command line. Each subcommand is a module with its `Args` and its `run`.
 
+#![warn(clippy::print_stdout, clippy::print_stderr)]
+
+#[macro_use]
+mod console;
+
 mod blocks;
 mod bls_key;
 mod certificate;
@@ -173,7 +178,7 @@ fn main() -> ExitCode {
     outcome.unwrap_or_else(|error| {
         // Whoever was reading, such as `head`, has had enough.
         if error.downcast_ref::<io::Error>().is_none_or(|e| e.kind() != io::ErrorKind::BrokenPipe) {
-            eprintln!("error: {error:#}");
+            note!("error: {error:#}");
         }
         ExitCode::FAILURE
     })

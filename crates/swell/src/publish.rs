@@ -67,16 +67,18 @@ pub fn run(args: Args) -> Result<ExitCode> {
         insist(timeout, || client.post(&format!("/v1/slots/{}/block{query}", slot()?), &block))?
     };
     let published: Published = serde_json::from_slice(&answer)?;
-    if args.json {
-        println!("{}", serde_json::to_string(&published)?);
+    // The block has gone, so its certificate is written even if nothing can be printed.
+    let printed = if args.json {
+        say!("{}", serde_json::to_string(&published)?)
     } else {
-        eprintln!("published {} bytes in slot {}", published.block_bytes, published.slot);
-        println!("{}", published.root);
-    }
+        note!("published {} bytes in slot {}", published.block_bytes, published.slot);
+        say!("{}", published.root)
+    };
     if let (Some(path), Some(certificate)) = (args.certificate, published.certificate) {
         crate::output::write(&path, &serde_json::to_vec(&certificate)?)
             .with_context(|| format!("cannot write {}; choose another path", path.display()))?;
     }
+    printed.context("the block is published, but its root cannot be printed")?;
     Ok(ExitCode::SUCCESS)
 }
 
@@ -110,7 +112,7 @@ pub fn await_turn(client: &Client, early: Slot) -> Result<Slot> {
         let wait = status.next_turn_in_ms.map(Duration::from_millis);
         if awaited.replace(turn) != Some(turn) {
             let when = wait.map(|wait| format!(", in {:.1} s", wait.as_secs_f64()));
-            eprintln!("waiting for this validator's turn: slot {turn}{}", when.unwrap_or_default());
+            note!("waiting for this validator's turn: slot {turn}{}", when.unwrap_or_default());
         }
         sleep(wait.filter(|_| early == 0).unwrap_or(POLL).max(Duration::from_millis(1)));
     }

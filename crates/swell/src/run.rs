@@ -4,11 +4,11 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use swell_node::config::FileError;
 use swell_node::daemon::Daemon;
 use swell_node::{Builder, ConfigFile};
-use tracing_subscriber::filter::Targets;
+use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
 use crate::log::Log;
@@ -18,7 +18,7 @@ pub struct Args {
     #[command(flatten)]
     settings: Settings,
     /// What to log, such as `debug` or `warn,swell_node=debug`
-    #[arg(long, env = "SWELL_LOG", default_value = "error,swell=info", value_name = "FILTER")]
+    #[arg(long, env = "SWELL_LOG", default_value = "error,swell=info", value_name = "FILTER", value_parser = parse_filter)]
     log: Targets,
     /// Log one JSON object a line
     #[arg(long, env = "SWELL_LOG_JSON", value_parser = clap::builder::FalseyValueParser::new())]
@@ -150,9 +150,31 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 fn serve(daemon: Daemon, settings: Settings) -> Result<ExitCode> {
     let config = settings.clone().load()?;
-    let reread = || settings.clone().load();
+    let reread = || match settings.config.metadata() {
+        // A second read of a pipe would wait for ever.
+        Ok(file) if !file.is_file() => Err(FileError {
+            path: settings.config.clone(),
+            problem: "only a regular file is read again".into(),
+        }),
+        _ => settings.clone().load(),
+    };
     swell_node::daemon::run(daemon, Builder::from_config(&config)?, &config, reread)?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// A word that is no level is a target to [`Targets`], which would then turn everything else off.
+fn parse_filter(text: &str) -> Result<Targets> {
+    let parts = Vec::from_iter(text.split(',').map(str::trim).filter(|part| !part.is_empty()));
+    for part in &parts {
+        ensure!(
+            part.contains('=') || part.starts_with("swell") || part.parse::<LevelFilter>().is_ok(),
+            "{part:?} is no level; give off, error, warn, info, debug or trace, or TARGET=LEVEL"
+        );
+    }
+    let filter: Targets =
+        if parts.is_empty() { Targets::new() } else { parts.join(",").parse()? };
+    let others = filter.default_level().unwrap_or(LevelFilter::ERROR);
+    Ok(filter.with_default(others))
 }
 
 /// The target `swell_protocol` also stands for the crates that it joins, unless the filter names them.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use swell_node::{PublicKey, PublishError, Slot, StreamEnd};
 
-use crate::client::{Client, Reply, Target, refusal};
+use crate::client::{CUT_SHORT, Client, Reply, Target, refusal};
 use crate::get::{INVALID, MISSING};
 
 /// A block that is read while it is sent.
@@ -76,22 +76,24 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let Args { slot, timeout_ms, .. } = args;
     let mut out = io::stdout().lock();
     ensure!(!out.is_terminal(), "a block is not for a terminal; send it to a pipe or a file");
-    let client = Client::new(args.target, Duration::ZERO)?;
+    let client = Client::new(args.target, Duration::from_millis(timeout_ms))?;
     let proposer = args.proposer.map(|key| format!("&proposer={key}")).unwrap_or_default();
     let mut answer =
         client.open(&format!("/v1/slots/{slot}/stream?timeout_ms={timeout_ms}{proposer}"))?;
-    let cut_short = "the validator's answer was cut short; check that it is still running";
     loop {
         let mut length = [0; 4];
-        answer.read_exact(&mut length).context(cut_short)?;
+        answer.read_exact(&mut length).context(CUT_SHORT)?;
         let length = u32::from_be_bytes(length).into();
         if length == 0 {
             break;
         }
-        ensure!(io::copy(&mut answer.by_ref().take(length), &mut out)? == length, cut_short);
+        let mut slice = Vec::new();
+        answer.by_ref().take(length).read_to_end(&mut slice).context(CUT_SHORT)?;
+        ensure!(slice.len() as u64 == length, CUT_SHORT);
+        out.write_all(&slice)?;
         out.flush()?;
     }
-    let (code, words) = match serde_json::from_reader(answer).context(cut_short)? {
+    let (code, words) = match serde_json::from_reader(answer).context(CUT_SHORT)? {
         StreamEnd::Available { root, .. } => (0, root.to_string()),
         StreamEnd::Invalid { root } => (INVALID, format!("invalid: no block has the root {root}")),
         StreamEnd::Abandoned { reason } => (MISSING, format!("abandoned: {reason}")),
@@ -103,6 +105,6 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }
         StreamEnd::Expired => (MISSING, "expired: the slot is past retention".into()),
     };
-    eprintln!("{words}");
+    note!("{words}");
     Ok(code.into())
 }

@@ -65,7 +65,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             let (chain, epoch) = network_at(&roster, certificate.header().slot)?;
             let verified = Verified::of(&certificate, &chain, &epoch)?;
             if let Some(claims) = claims {
-                claims.hold_to(&certificate, &publish_answer(&certificate, &verified))?;
+                claims.hold_to(&certificate, &publish_answer(&certificate, &verified), ADVICE)?;
             }
             let Verified { slot, root, signers, signed_stake: signed, total_stake: total, .. } =
                 verified;
@@ -79,15 +79,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 }
                 AnyCertificate::Aggregate(_) => format!("from {}", verified.proposer),
             };
-            println!(
+            say!(
                 "verified: {signers} validators can rebuild block {root} of slot {slot} {claim}; \
                  they hold {signed} of the {total} stake"
-            );
+            )?;
         }
         Args::Evidence { file, root } => {
             let proven = Evidence::verify(read(&file)?)?.commitment().root();
             ensure!(root.is_none_or(|root| root == proven), "this evidence is against {proven}");
-            println!("verified: {proven} is the root of no block");
+            say!("verified: {proven} is the root of no block")?;
         }
         Args::Equivocation { file, roster } => {
             let claims = Claims::read(&file)?;
@@ -103,11 +103,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 .filter(|key| one.is_signed_by(&chain, key) && other.is_signed_by(&chain, key))
                 .context("the slot's proposer did not sign both; is this the right roster?")?;
             let event = Event::Equivocation { slot, headers: Box::new([one, other]) };
-            claims.hold_to(&[one, other], &event)?;
-            println!(
-                "verified: {proposer} signed both {} and {} for slot {slot}",
-                roots[0], roots[1]
-            );
+            claims.hold_to(&[one, other], &event, EVENT_ID)?;
+            say!("verified: {proposer} signed both {} and {} for slot {slot}", roots[0], roots[1])?;
         }
     }
     Ok(ExitCode::SUCCESS)
@@ -151,6 +148,14 @@ fn read(path: &Path) -> Result<Vec<u8>> {
 struct Claims<'a> {
     path: &'a Path,
     json: Value,
+    text: Vec<u8>,
+}
+
+/// The numbers of an answer that may be over 2^64, which a [`Value`] would round.
+#[derive(PartialEq, Deserialize)]
+struct Stakes {
+    signed_stake: Option<u128>,
+    total_stake: Option<u128>,
 }
 
 impl<'a> Claims<'a> {
@@ -161,6 +166,7 @@ impl<'a> Claims<'a> {
         Ok(Self {
             path,
             json: json.with_context(|| format!("{} is not as Swell wrote it", path.display()))?,
+            text,
         })
     }
 
@@ -171,25 +177,44 @@ impl<'a> Claims<'a> {
         })
     }
 
-    /// Fails unless the file is the `proof`, or says nothing but what the node's `answer` with it says.
-    fn hold_to(&self, proof: &impl Serialize, answer: &impl Serialize) -> Result<()> {
+    /// Fails unless the file is the `proof`, or says nothing but what the node's `answer` with it says. Only the
+    /// field `unproven` may have any value.
+    fn hold_to(
+        &self,
+        proof: &impl Serialize,
+        answer: &impl Serialize,
+        unproven: &str,
+    ) -> Result<()> {
         if self.json == as_read(proof)? {
             return Ok(());
         }
+        let stakes: Stakes = serde_json::from_slice(&serde_json::to_vec(answer)?)?;
         let (path, answer) = (self.path.display(), as_read(answer)?);
         let claims = self.json.as_object();
         for (key, claim) in claims.with_context(|| format!("{path} is not as Swell wrote it"))? {
             ensure!(
-                answer.get(key) == Some(claim) || key == ADVICE,
+                answer.get(key) == Some(claim) || key == unproven,
                 "{path} claims what its proof does not show (see {key:?}); do not trust it"
             );
         }
+        let is_exact = |claimed: Stakes| {
+            let signed_stake = claimed.signed_stake.or(stakes.signed_stake);
+            Stakes { signed_stake, total_stake: claimed.total_stake.or(stakes.total_stake) }
+                == stakes
+        };
+        ensure!(
+            serde_json::from_slice(&self.text).is_ok_and(is_exact),
+            "{path} claims a stake that its proof does not show; do not trust it"
+        );
         Ok(())
     }
 }
 
 /// The one field of an answer that says nothing about the block, and that no proof shows.
 const ADVICE: &str = "advised_block_bytes";
+
+/// An event's place in its stream, which the Python client adds. It says nothing about a block either.
+const EVENT_ID: &str = "id";
 
 /// By way of text, since a stake may be too large for `to_value`.
 fn as_read(value: &impl Serialize) -> Result<Value> {

@@ -113,6 +113,7 @@ impl Header {
 
 /// A header in JSON.
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Written {
     slot: Slot,
     root: Root,

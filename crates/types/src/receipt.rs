@@ -14,6 +14,7 @@ use crate::{BlockId, ChainId, Epoch, Header, IndexSet, PeerId, PublicKey, Secret
 
 /// A validator's word that these chunks are synced to its disk, and will be served for the retention.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Receipt {
     /// Who keeps them.
     pub signer: PublicKey,
@@ -88,6 +89,7 @@ impl Receipt {
 
 /// Receipts that show that a block can be rebuilt without its proposer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Certificate {
     /// The block.
     pub header: Header,

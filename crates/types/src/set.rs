@@ -207,13 +207,18 @@ impl From<IndexSet> for Vec<(u32, u32)> {
 impl TryFrom<Vec<(u32, u32)>> for IndexSet {
     type Error = &'static str;
 
-    fn try_from(runs: Vec<(u32, u32)>) -> Result<Self, Self::Error> {
-        let mut set = Self::default();
+    fn try_from(mut runs: Vec<(u32, u32)>) -> Result<Self, Self::Error> {
+        // Each index is inserted once, however many runs repeat it.
+        runs.sort_unstable();
+        let (mut set, mut covered) = (Self::default(), 0);
         for (start, end) in runs {
             if end > Self::LIMIT {
                 return Err("a chunk index is above 65535");
             }
-            set.insert_run(start..end);
+            if start.max(covered) < end {
+                set.insert_run(start.max(covered)..end);
+                covered = end;
+            }
         }
         Ok(set)
     }

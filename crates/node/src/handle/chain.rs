@@ -1,11 +1,13 @@
 //! What a chain tells its node: validator sets, slots, proposers, and blocks of its own history.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use swell_codec::Root;
 use swell_protocol::{PublicKey, PublishError, Slot, custody};
 use swell_store::Store;
+use tokio::time::{Instant, sleep};
 
 use super::Node;
 use super::jobs::{permit, run_blocking};
@@ -15,11 +17,15 @@ use crate::error::Error;
 use crate::followers::check_followers;
 use crate::validators::{MAX_SLOT, Turns, ValidatorSet};
 
+/// How long peers may take to name their sets after a start, and how often a call looks.
+const PEERS_WORD: (Duration, Duration) = (Duration::from_secs(5), Duration::from_millis(20));
+
 impl Node {
     /// Announces the next validator set, best a few slots ahead so that its links are up in time.
     ///
     /// When this returns the set is on disk, with all before it, unless its turns are [computed](crate::Turns::Computed).
-    /// Giving the same set again is harmless. A new one is refused if an entry fails its [check](crate::Validator::check).
+    /// Giving the same set again is harmless. A new one is refused if an entry fails its [check](crate::Validator::check),
+    /// unless the other nodes already go by a set that begins at its slot.
     pub async fn set_validators(&self, set: ValidatorSet) -> Result<(), Error> {
         self.unattended(async |node| node.give_set(set, Source::Chain).await).await
     }
@@ -32,10 +38,13 @@ impl Node {
         };
         let (is_in_use, has_only_file) = self.ask(places).await?;
         // A set that was taken before cannot be withdrawn, whatever its entries are.
-        let set = match is_in_use || has_only_file {
-            true => set,
-            false => run_blocking(&permit, || set.check_entries().map(|()| set)).await??,
+        let (entries, set) = match is_in_use || has_only_file {
+            true => (Ok(()), set),
+            false => run_blocking(&permit, || (set.check_entries(), set)).await?,
         };
+        if entries.is_err() && !self.has_missed_set(slot).await? {
+            entries?;
+        }
         let found = match has_only_file {
             true => {
                 Some(self.on_disk(&permit, move |store| sets::read(store.epochs(), slot)).await?)
@@ -51,6 +60,19 @@ impl Node {
         };
         let outcome = self.ask(note).await?;
         if is_computed { Ok(()) } else { outcome.map_err(Error::EpochNotKept) }
+    }
+
+    /// True if peers go by a set of this first slot that this node lacks. Nobody can correct that set's
+    /// entries any more. A node that is not ready first waits for its peers' word.
+    pub(crate) async fn has_missed_set(&self, first_slot: Slot) -> Result<bool, Error> {
+        let deadline = Instant::now() + PEERS_WORD.0;
+        while !self.ask(move |driver| driver.has_missed_set(first_slot)).await? {
+            if self.is_ready().await? || Instant::now() >= deadline {
+                return Ok(false);
+            }
+            sleep(PEERS_WORD.1).await;
+        }
+        Ok(true)
     }
 
     /// Replaces the keys that may [follow](crate::Builder::followers) this node, and the number of

@@ -1,8 +1,9 @@
 //! The two calls by which a chain makes less of its blocks travel.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
-use swell_protocol::Slot;
+use swell_protocol::{AheadError, Slot};
 
 use super::Node;
 use super::jobs::{permit, run_blocking};
@@ -52,6 +53,30 @@ impl Node {
     }
 
     pub(crate) async fn send_ahead(&self, slot: Slot, items: Vec<Batch>) -> Result<(), Error> {
+        match self.offer_ahead(slot, items.clone()).await {
+            Err(Error::NotAhead(AheadError::TooMuch { .. })) => {}
+            outcome => return outcome,
+        }
+        // Items that went ahead before take no room. Finding them is slow, so it is done only now.
+        let uncached = self.ask(move |driver| driver.items.planner.uncached(slot)).await?;
+        let stock = self.0.stock.clone();
+        let sift = move || {
+            let uncached = HashSet::<&[u8]>::from_iter(uncached.iter().flat_map(Batch::items));
+            let mut new = Vec::new();
+            for batch in &items {
+                let others = batch.items().filter(|item| !uncached.contains(item));
+                stock
+                    .lock()
+                    .with(|stock| new.extend(others.filter(|it| !stock.has_queued(slot, it))));
+            }
+            Batch::parse(Batch::body(new)?)
+        };
+        let new = self
+            .unattended(async |node| run_blocking(&permit(&node.0.jobs.caching).await, sift).await);
+        self.offer_ahead(slot, new.await??).await
+    }
+
+    async fn offer_ahead(&self, slot: Slot, items: Vec<Batch>) -> Result<(), Error> {
         let publishes = Arc::downgrade(&self.0.publishes);
         let send = move |driver: &mut Driver| {
             if publishes.strong_count() == 1 {

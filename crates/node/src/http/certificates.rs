@@ -8,9 +8,11 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
+use bytes::Bytes;
 use serde::Deserialize;
 use swell_codec::Root;
-use swell_protocol::{AnyCertificate, PublicKey, Threshold};
+use swell_protocol::{AnyCertificate, IndexSet, PublicKey, Threshold};
+use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
@@ -19,6 +21,7 @@ use super::failure::Failure;
 use super::memory::Turn;
 use super::model::Problem;
 use crate::handle::{Node, Verified};
+use crate::validators::MAX_VALIDATORS;
 
 /// The time in which a new block's certificate is promised.
 const DEFAULT_TIMEOUT_MS: u64 = 5_000;
@@ -114,7 +117,7 @@ pub async fn certificate(
     )
 )]
 pub async fn verify_certificate(
-    State(Shared { node, uploads, .. }): State<Shared>,
+    State(Shared { node, uploads, decoder, .. }): State<Shared>,
     Extension(client): Extension<Arc<Connection>>,
     encoding: Result<Query<Encoding>, QueryRejection>,
     body: Body,
@@ -122,13 +125,57 @@ pub async fn verify_certificate(
     let format = encoding?.format;
     let too_large = |_| Failure::bad_request(format!("send {MAX_BYTES} bytes at most"));
     let (bytes, _hold) = uploads.receive(body, client, MAX_BYTES, Turn::First, too_large).await?;
-    let certificate = match format {
-        Format::Json => serde_json::from_slice(&bytes).map_err(|error| {
+    let (certificate, _room) = decoder.decode(bytes, format).await?;
+    Ok(Json(node.verify_certificate(certificate).await?))
+}
+
+/// Decodes certificates one at a time, off the API's thread. A certificate may come from a liar, and a few
+/// bytes of a receipt can stand for a bitmap of 8 kB.
+#[derive(Clone)]
+pub struct Decoder {
+    turn: Arc<Mutex<()>>,
+    /// Bytes for the bitmaps of certificates that wait to be verified.
+    room: Arc<Semaphore>,
+}
+
+impl Decoder {
+    /// The bitmaps of the largest certificate that can be true.
+    const ROOM_BYTES: usize = MAX_VALIDATORS * (IndexSet::LIMIT as usize / 8);
+
+    pub fn new() -> Self {
+        Self { turn: Arc::default(), room: Arc::new(Semaphore::new(Self::ROOM_BYTES)) }
+    }
+
+    async fn decode(
+        &self,
+        bytes: Bytes,
+        format: Format,
+    ) -> Result<(AnyCertificate, SemaphorePermit<'_>), Failure> {
+        // The work keeps the turn, even if its client hangs up.
+        let turn = self.turn.clone().lock_owned().await;
+        let work = tokio::task::spawn_blocking(move || (parse(&bytes, format), turn));
+        let (certificate, _turn) = work.await.map_err(|_| Failure::busy())?;
+        let certificate = certificate?;
+        let receipts = match &certificate {
+            AnyCertificate::Receipts(it) => &it.receipts[..],
+            AnyCertificate::Aggregate(_) => &[],
+        };
+        let bytes: u32 = receipts.iter().map(|it| it.chunks.end().div_ceil(8)).sum();
+        if bytes as usize > Self::ROOM_BYTES {
+            return Err(Failure::bad_request("this has more receipts than any set has validators"));
+        }
+        let room = self.room.acquire_many(bytes).await.map_err(|_| Failure::busy())?;
+        Ok((certificate, room))
+    }
+}
+
+fn parse(bytes: &[u8], format: Format) -> Result<AnyCertificate, Failure> {
+    match format {
+        Format::Json => serde_json::from_slice(bytes).map_err(|error| {
             Failure::bad_request(format!(
                 "this is no certificate in JSON: {error}; for a binary one, add ?format=binary"
             ))
-        })?,
-        Format::Binary => AnyCertificate::from_bytes(&bytes).map_err(Failure::bad_request)?,
-    };
-    Ok(Json(node.verify_certificate(certificate).await?))
+        }),
+        Format::Binary => AnyCertificate::from_bytes(bytes).map_err(Failure::bad_request),
+    }
 }

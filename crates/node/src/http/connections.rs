@@ -119,6 +119,8 @@ struct Activity {
     is_streaming: bool,
     /// Whether a request with the token waits for its answer.
     is_waiting: bool,
+    /// True while an answer has begun, and the rest of it waits for the node.
+    has_slow_answer: bool,
     /// Whether its last request has a body. If not, whatever is unread was sent ahead.
     has_body: bool,
     /// Whether its last request had a body and was refused, perhaps before all of that had come.
@@ -132,7 +134,22 @@ struct Activity {
     progress: (Instant, usize),
 }
 
+/// While this lives, its connection is not idle, however long the node has nothing to write.
+pub struct SlowAnswer(Arc<Connection>);
+
+impl Drop for SlowAnswer {
+    fn drop(&mut self) {
+        let mut activity = locked(&self.0.activity);
+        (activity.has_slow_answer, activity.active_at) = (false, Instant::now());
+    }
+}
+
 impl Connection {
+    pub fn begin_slow_answer(self: &Arc<Self>) -> SlowAnswer {
+        locked(&self.activity).has_slow_answer = true;
+        SlowAnswer(self.clone())
+    }
+
     pub fn id(&self) -> u64 {
         self.id
     }
@@ -249,7 +266,7 @@ impl Connection {
         loop {
             sleep(LOOK).await;
             let (stream, activity) = (locked(stream), locked(&self.activity));
-            if !activity.is_waiting {
+            if !(activity.is_waiting || activity.has_slow_answer || activity.is_streaming) {
                 continue;
             }
             if stream.has_hung_up() {
@@ -258,7 +275,7 @@ impl Connection {
             let is_far_ahead = !activity.has_body
                 && !self.is_remote
                 && rustix::io::ioctl_fionread(&*stream).is_ok_and(|it| it >= FAR_AHEAD_BYTES);
-            let is_between_answers = activity.blocked_since.is_none();
+            let is_between_answers = activity.is_waiting && activity.blocked_since.is_none();
             if is_far_ahead
                 && is_between_answers
                 && SockRef::from(&*stream)
@@ -274,7 +291,9 @@ impl Connection {
         let activity = locked(&self.activity);
         match activity.blocked_since {
             Some(since) => (since + STALL, Shed::SlowReader),
-            None if activity.is_waiting => (Instant::now() + TRUSTED_IDLE, Shed::Idle),
+            None if activity.is_waiting || activity.has_slow_answer => {
+                (Instant::now() + TRUSTED_IDLE, Shed::Idle)
+            }
             None if activity.access.is_some() => (activity.active_at + TRUSTED_IDLE, Shed::Idle),
             None => (activity.active_at + STALL, Shed::Idle),
         }
@@ -488,6 +507,19 @@ mod tests {
             _ = connection.note_write(if has_read { Poll::Ready(()) } else { Poll::Pending });
             assert_eq!(tokio::time::timeout(STALL / 10, overdue).await.is_err(), has_read);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_is_not_idle_while_its_answer_waits_for_the_node() {
+        let (strangers, trusted, turns, shed) = Default::default();
+        let pools = Pools { max_strangers: 1, max_trusted: 1, strangers, trusted, turns, shed };
+        let (stream, _client) = tokio::net::UnixStream::pair().unwrap();
+        let socket = Socket::admit(Box::new(stream), 0, false, &Arc::new(pools));
+        let overdue = || tokio::time::timeout(2 * TRUSTED_IDLE, socket.connection.overdue());
+        let answer = socket.connection.begin_slow_answer();
+        assert!(overdue().await.is_err());
+        drop(answer);
+        assert!(overdue().await.is_ok());
     }
 
     #[tokio::test]

@@ -76,6 +76,7 @@ struct Shared {
     /// By [`Access`], so that readers cannot use up what the chain needs.
     quotas: Arc<[Quota; 2]>,
     scrapes: Arc<Scrapes>,
+    decoder: certificates::Decoder,
 }
 
 /// What the holders of one token share.
@@ -261,6 +262,7 @@ impl Server {
             uploads: Budget::new(&node, Shed::UploadMemory),
             quotas: Arc::new(std::array::from_fn(quota)),
             scrapes: Arc::default(),
+            decoder: certificates::Decoder::new(),
             node: node.clone(),
         };
         connections::serve(doors, router.with_state(shared), max_pool, node).await;

@@ -1,6 +1,7 @@
 //! Writing a block while it is built, and reading one before it ends.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
@@ -12,18 +13,24 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use swell_protocol::{PublicKey, PublishError};
+use tokio::sync::OwnedSemaphorePermit;
 use utoipa::IntoParams;
 
 use super::Shared;
+use super::connections::{Connection, SlowAnswer};
 use super::failure::Failure;
+use super::memory::Budget;
 use super::model::{Problem, Published};
 use super::routes::{Client, InPath, InQuery, Reply, Wait, published};
 use crate::error::Error;
-use crate::handle::{Node, StreamEnd, StreamPart};
+use crate::handle::{Node, StreamEnd, StreamPart, StreamReader};
 use crate::shed::Shed;
 
 /// The most readers with one token. Each asks the network thread whenever a slice comes.
 pub const MAX_READERS: usize = 256;
+
+/// How often a reader looks whether there is memory for its slice.
+const MEMORY_POLL: Duration = Duration::from_millis(250);
 
 /// Longer than any slot of 6 s is live.
 const DEFAULT_TIMEOUT_MS: u64 = 60_000;
@@ -119,18 +126,22 @@ pub async fn read_stream(
         .ask(move |driver| driver.sight_stream(slot, proposer, 0))
         .await?
         .map_err(Error::from)?;
-    let reader = shared.node.read_stream(slot, proposer);
-    let open = Some((reader, quota.downloads.clone(), client, place));
-    let frames = stream::try_unfold(open, move |open| async move {
-        let Some((mut reader, downloads, client, place)) = open else { return Ok(None) };
+    let answer = Answer {
+        reader: None,
+        slot,
+        proposer,
+        downloads: quota.downloads.clone(),
+        node: shared.node.clone(),
+        _open: client.begin_slow_answer(),
+        client,
+        _place: place,
+    };
+    let frames = stream::try_unfold(Some(answer), move |open| async move {
+        let Some(mut answer) = open else { return Ok(None) };
         let late = Ok(StreamPart::End(StreamEnd::Timeout));
-        let part = tokio::time::timeout(timeout, reader.next()).await.unwrap_or(late);
+        let part = tokio::time::timeout(timeout, answer.next()).await.unwrap_or(late);
         let (length, bytes, open) = match part.map_err(io::Error::other)? {
-            StreamPart::Slice(slice) => {
-                let held =
-                    downloads.send(slice, client.clone()).or(Err(io::ErrorKind::OutOfMemory))?;
-                (held.len() as u32, held, Some((reader, downloads, client, place)))
-            }
+            StreamPart::Slice(slice) => (slice.len() as u32, slice, Some(answer)),
             StreamPart::End(end) => (0, (serde_json::to_string(&end)? + "\n").into(), None),
         };
         let frame = [Bytes::copy_from_slice(&length.to_be_bytes()), bytes];
@@ -139,4 +150,42 @@ pub async fn read_stream(
     let headers =
         [(CONTENT_TYPE.as_str(), "application/octet-stream"), ("x-accel-buffering", "no")];
     Ok((headers, Body::from_stream(frames.try_flatten())).into_response())
+}
+
+/// One client's reading of a block.
+struct Answer {
+    node: Node,
+    slot: u64,
+    proposer: Option<PublicKey>,
+    /// Absent until a slice has been sent.
+    reader: Option<StreamReader>,
+    downloads: Arc<Budget>,
+    client: Arc<Connection>,
+    _open: SlowAnswer,
+    _place: OwnedSemaphorePermit,
+}
+
+impl Answer {
+    /// The next part, once there is memory for it. The status has gone, so it is too late to refuse.
+    async fn next(&mut self) -> Result<StreamPart, Error> {
+        let has_begun = self.reader.is_some();
+        let mut unsent = None;
+        loop {
+            let open = || self.node.read_stream(self.slot, self.proposer);
+            let slice = match unsent.take() {
+                Some(slice) => slice,
+                None => match self.reader.get_or_insert_with(open).next().await? {
+                    StreamPart::Slice(slice) => slice,
+                    end => return Ok(end),
+                },
+            };
+            match self.downloads.send(slice.clone(), self.client.clone()) {
+                Ok(held) => return Ok(StreamPart::Slice(held)),
+                Err(_) if has_begun => unsent = Some(slice),
+                // It can start afresh, so it keeps no block in memory while it waits.
+                Err(_) => drop((slice, self.reader.take())),
+            }
+            tokio::time::sleep(MEMORY_POLL).await;
+        }
+    }
 }

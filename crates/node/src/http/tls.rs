@@ -70,6 +70,10 @@ fn read(cert_file: &Path, key_file: &Path) -> Result<Arc<ServerConfig>, FileErro
         .with_safe_default_protocol_versions()
         .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key));
     config.map(Arc::new).map_err(|error| {
+        if matches!(error, rustls::Error::InvalidCertificate(_)) {
+            let advice = "give one of X.509 version 3, with a subjectAltName";
+            return FileError::new(cert_file, format!("it cannot be used ({error}); {advice}"));
+        }
         let advice = "give the key of the first certificate, in RSA, P-256, P-384 or Ed25519";
         FileError::new(key_file, format!("it does not suit the certificate ({error}); {advice}"))
     })

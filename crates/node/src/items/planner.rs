@@ -101,6 +101,8 @@ impl Tally {
 struct Outgoing {
     gathered: VecDeque<Batch>,
     gathered_bytes: u64,
+    /// The batches that are being put into the cache.
+    queuing: Vec<Batch>,
     /// The length of those that are in the cache, and of the part of them that is still to go.
     queued_bytes: u64,
     waiting_bytes: u64,
@@ -202,6 +204,12 @@ impl<D> Planner<D> {
         Ok(is_first.then_some(Input::Live(live::Input::Waiting { slot, item_bytes: 0 })))
     }
 
+    /// The items that have been taken for `slot`, and that the cache may not have yet.
+    pub fn uncached(&self, slot: Slot) -> Vec<Batch> {
+        let own = self.outgoing.get(&slot).into_iter();
+        own.flat_map(|own| own.gathered.iter().chain(&own.queuing)).cloned().collect()
+    }
+
     /// The slot's block is being made, so items that have not left would only be in its way.
     pub fn on_publishing(&mut self, slot: Slot) {
         if let Some(own) = self.outgoing.get_mut(&slot) {
@@ -283,6 +291,7 @@ impl<D> Planner<D> {
             }
             Done::Queued(slot, item_bytes) => {
                 let own = self.outgoing.get_mut(&slot)?;
+                own.queuing.clear();
                 own.queued_bytes += item_bytes;
                 own.waiting_bytes += item_bytes;
                 Some(Input::Live(live::Input::Waiting { slot, item_bytes }))
@@ -396,6 +405,7 @@ impl<D> Planner<D> {
             batches.push(batch);
         }
         own.gathered_bytes -= bytes as u64;
+        own.queuing.clone_from(&batches);
         self.stocked.insert(slot);
         Some(Work::Queue(slot, batches))
     }

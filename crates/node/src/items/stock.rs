@@ -92,6 +92,12 @@ impl Stock {
         usable.map(Item::new).collect()
     }
 
+    /// True if this item has been queued for `slot` before.
+    pub fn has_queued(&self, slot: Slot, item: &[u8]) -> bool {
+        item.len() >= swell_recipe::MIN_ITEM_BYTES
+            && self.cache.new_bytes(slot, &[Item::new(item)]) == 0
+    }
+
     /// Takes in items that the chain has.
     pub fn add_known(&mut self, items: Vec<Item>) {
         self.cache.add_known(items);

@@ -13,6 +13,7 @@ use ureq::http::Uri;
 use ureq::unversioned::resolver::DefaultResolver;
 use ureq::unversioned::transport::{Connector, TcpConnector};
 
+use super::guard::Guard;
 use super::tls::TlsConnector;
 use super::unix::UnixConnector;
 
@@ -68,7 +69,7 @@ impl Endpoint {
         }
     }
 
-    pub fn agent(&self, config: Config, ca_file: Option<&Path>) -> Result<Agent> {
+    pub fn agent(&self, config: Config, ca_file: Option<&Path>, guard: Guard) -> Result<Agent> {
         let resolver = DefaultResolver::default();
         Ok(match self {
             Self::Http(_) => {
@@ -76,14 +77,18 @@ impl Endpoint {
                     ca_file.is_none(),
                     "--ca-file has no effect without TLS; write --api https://HOST:PORT"
                 );
-                config.into()
+                Agent::with_parts(config, ().chain(TcpConnector::default()).chain(guard), resolver)
             }
             Self::Https(_) => {
                 let connector =
-                    ().chain(TcpConnector::default()).chain(TlsConnector::new(ca_file)?);
+                    ().chain(TcpConnector::default())
+                        .chain(guard)
+                        .chain(TlsConnector::new(ca_file)?);
                 Agent::with_parts(config, connector, resolver)
             }
-            Self::Unix(path) => Agent::with_parts(config, UnixConnector(path.clone()), resolver),
+            Self::Unix(path) => {
+                Agent::with_parts(config, UnixConnector(path.clone()).chain(guard), resolver)
+            }
         })
     }
 }

@@ -1,6 +1,7 @@
 //! How the commands that need a running validator find it and speak to it.
 
 mod endpoint;
+mod guard;
 mod tls;
 mod unix;
 
@@ -17,6 +18,7 @@ use ureq::http::{Response, StatusCode};
 use ureq::{Agent, Body, SendBody};
 
 use self::endpoint::Endpoint;
+use self::guard::Guard;
 
 /// How long a node may take beyond the wait that it was asked for.
 const GRACE: Duration = Duration::from_secs(30);
@@ -27,7 +29,7 @@ const QUICK: Duration = Duration::from_secs(5);
 /// A node gets this long to tell its status, however little time its caller has left.
 const LAST_CALL: Duration = Duration::from_secs(2);
 
-const CUT_SHORT: &str = "the validator's answer was cut short; check that it is still running";
+pub const CUT_SHORT: &str = "the validator's answer was cut short; check that it is still running, and not paused or cut off";
 
 /// Which validator to ask.
 #[derive(clap::Args)]
@@ -54,6 +56,7 @@ pub struct Client {
     agent: Agent,
     api: Endpoint,
     authorization: String,
+    guard: Guard,
 }
 
 impl Client {
@@ -84,7 +87,9 @@ impl Client {
             .proxy(None)
             .timeout_global(Some(timeout));
         let authorization = format!("Bearer {}", config::read_token(token_file)?);
-        Ok(Self { agent: api.agent(settings.build(), ca_file)?, api, authorization })
+        let guard = Guard::new(timeout);
+        let agent = api.agent(settings.build(), ca_file, guard.clone())?;
+        Ok(Self { agent, api, authorization, guard })
     }
 
     pub fn get(&self, path: &str) -> Result<Reply> {
@@ -127,7 +132,7 @@ impl Client {
             request.timeout_await_100(Some(GRACE)).timeout_recv_response(patience).build();
         let request =
             request.header("Authorization", &self.authorization).header("Expect", "100-continue");
-        self.read(request.send(SendBody::from_reader(body)), StatusCode::OK)
+        self.read(request.send(SendBody::from_reader(&mut self.guard.body(body))), StatusCode::OK)
     }
 
     /// Gets an answer that is read as it comes.

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use swell_node::{ConfigFile, RosterFile, SOCKET_BUFFER_BYTES, Status, UdpSocket, unix_ms};
+use swell_protocol::ProposersPerSlot;
 use swell_protocol::{ChainId, Slot};
 use swell_store::Directory;
 
@@ -76,6 +77,12 @@ pub fn check_disk(
     status: Option<&Status>,
 ) {
     let Ok(data_dir) = std::path::absolute(&config.data_dir) else { return };
+    // With a slash at its end, a link's name would stand for its target.
+    let data_dir = data_dir.components().as_path().to_owned();
+    if let Some(link) = data_dir.ancestors().find(|it| it.is_symlink() && !it.exists()) {
+        let found = format!("{} is a link that leads nowhere", link.display());
+        return findings.fail("disk", found, "mount its volume, or change `data_dir`");
+    }
     let folder = data_dir.ancestors().find(|folder| folder.exists()).unwrap_or(&data_dir);
     let (free, sync) = match try_disk(folder) {
         Ok(measured) => measured,
@@ -101,14 +108,14 @@ pub fn check_disk(
         let found = format!("{} is free, and custody may need {}", size(free), size(custody));
         findings.warn("disk", found, "free some space, or move `data_dir`");
     }
-    if sync > MAX_SYNC {
-        let found = format!("a write and a sync took {sync:.0?}, which delays receipts");
-        findings.warn("disk", found, "move `data_dir` to a faster or less busy disk");
-    }
     if findings.0.len() == before {
         let need = roster.map(|_| format!(", and about {} is needed", size(custody)));
         let (free, need) = (size(free), need.unwrap_or_default());
         findings.ok("disk", format!("{free} is free{need}; a sync takes {sync:.0?}"));
+    }
+    if sync > MAX_SYNC {
+        let found = format!("a write and a sync took {sync:.0?}, which delays receipts");
+        findings.warn("disk", found, "move `data_dir` to a faster or less busy disk");
     }
 }
 
@@ -118,7 +125,14 @@ fn custody_bytes(roster: &RosterFile) -> u64 {
     let lanes = roster.epoch_at(Slot::MAX).map_or(1, |epoch| epoch.lanes().count());
     let chunk_bytes = roster.max_block_bytes + roster.max_block_bytes / lanes as u64;
     let slots = roster.retention() * 116 / 100 + 1;
-    slots * chunk_bytes * 106 / 100
+    let proposers = roster.epochs.iter().map(|epoch| {
+        let validators = epoch.validators.len() as u64;
+        match epoch.proposers_per_slot {
+            ProposersPerSlot::All => validators,
+            ProposersPerSlot::Count(count) => validators.min(count.get().into()),
+        }
+    });
+    (slots * chunk_bytes * 106 / 100).saturating_mul(proposers.max().unwrap_or(1))
 }
 
 /// The free space, and the time for a synced write to a file that has no name.

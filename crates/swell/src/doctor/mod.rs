@@ -97,23 +97,23 @@ pub fn run(args: Args) -> Result<ExitCode> {
         examine(&mut findings, &config);
     }
     if args.json {
-        println!("{}", serde_json::to_string(&findings.0)?);
+        say!("{}", serde_json::to_string(&findings.0)?)?;
     } else {
-        findings.0.iter().for_each(print);
+        findings.0.iter().try_for_each(print)?;
     }
     let failed = findings.0.iter().any(|finding| finding.level == Level::Fail);
     Ok(if failed { ExitCode::FAILURE } else { ExitCode::SUCCESS })
 }
 
-fn print(Finding { check, level, found, fix }: &Finding) {
+fn print(Finding { check, level, found, fix }: &Finding) -> std::io::Result<()> {
     const INDENT: &str = "               ";
     let level = match level {
         Level::Ok => "ok",
         Level::Warn => "WARN",
         Level::Fail => "FAIL",
     };
-    println!("{level:<4}  {check:<7}  {}", found.replace('\n', &format!("\n{INDENT}")));
-    fix.iter().for_each(|fix| println!("{INDENT}fix: {fix}"));
+    say!("{level:<4}  {check:<7}  {}", found.replace('\n', &format!("\n{INDENT}")))?;
+    fix.iter().try_for_each(|fix| say!("{INDENT}fix: {fix}"))
 }
 
 fn examine(findings: &mut Findings, config: &ConfigFile) {

@@ -122,7 +122,12 @@ pub fn check(
     if total > listed.len() {
         found += &format!("; {} more can only dial out", total - listed.len());
     }
-    if times.is_empty() && !listed.is_empty() {
+    // Before an upgrade, the new program meets only nodes of the old one. The way to them works.
+    let of_other_version = troubles.get(&Trouble::OtherVersion).map_or(0, Vec::len);
+    if of_other_version > 0 {
+        found += &format!("; {of_other_version} more answer in another wire version");
+    }
+    if times.len() + of_other_version == 0 && !listed.is_empty() {
         findings.fail("peers", found, "see below, unless this is the network's first node");
     } else if 2 * times.len() < listed.len() {
         findings.warn("peers", found, "see below; with so few, blocks may be late");
@@ -193,6 +198,11 @@ pub fn check_own_address(findings: &mut Findings, roster: &RosterFile, own: &Val
     let Some(address) = &own.address else { return };
     match reach(&ChainId::named(&roster.chain), own, true) {
         Ok(_) => findings.ok("address", format!("{address} leads to this node, from this host")),
+        Err(Trouble::OtherVersion) => findings.warn(
+            "address",
+            format!("{address} leads to a node with another wire version than this program's"),
+            "if this is an upgrade, run swell doctor again after the restart",
+        ),
         Err(trouble) => findings.warn(
             "address",
             format!("{address} does not lead to this node: {}", trouble.words().0),

@@ -75,7 +75,7 @@ pub fn run(args: Args) -> Result<()> {
     // A network halts after an epoch's last slot unless another epoch follows.
     let moves_the_end = args.last_slot.or(last.last_slot).is_some();
     if changed == last && !deals_afresh && !moves_the_end {
-        println!("Nothing changes, so {} is left as it was.", args.roster.display());
+        say!("Nothing changes, so {} is left as it was.", args.roster.display())?;
         return Ok(());
     }
     let first_slot = args.first_slot(&roster, &last)?;
@@ -83,15 +83,15 @@ pub fn run(args: Args) -> Result<()> {
     roster.epochs.push(EpochFile { first_slot, last_slot, seed, ..changed });
     save(&roster, &args.roster)?;
 
-    println!("{}", beginning(&roster, first_slot));
+    say!("{}", beginning(&roster, first_slot))?;
     if let Some(end) = last.last_slot.filter(|end| end + 1 < first_slot) {
-        println!("No slot after {end} has validators until then.");
+        say!("No slot after {end} has validators until then.")?;
     }
     if !args.remove.is_empty() {
-        println!(
+        say!(
             "Keep those that leave running for the retention: no joiner takes over their \
              custody. If a joiner has the address of one, restart that on another port."
-        );
+        )?;
     }
     Ok(())
 }
@@ -122,7 +122,7 @@ impl Args {
         ensure!(!kept.is_empty(), "nobody in the schedule stays; give --schedule or --by-stake");
         for (at, Validator { key, .. }) in validators.iter().enumerate() {
             if position(*key, &last.validators).is_none() {
-                eprintln!(
+                note!(
                     "The schedule is kept, so {key:.12} has no turn. Its position is {at}, for --schedule."
                 );
             }

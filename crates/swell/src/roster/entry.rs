@@ -4,8 +4,10 @@ use std::net::SocketAddr;
 use std::path::Path;
 
 use anyhow::{Result, anyhow, bail};
-use swell_node::config::read_toml;
+use serde::Deserialize;
+use swell_node::config::{parse_toml, read_text};
 use swell_protocol::{BlsKey, Validator};
+use toml::de::{DeTable, Deserializer};
 
 const CONSENSUS: &str = "consensus";
 
@@ -16,18 +18,27 @@ pub struct Entry {
     pub consensus: Option<String>,
 }
 
+/// The part of the file that a roster does not have.
+#[derive(Deserialize)]
+struct Names {
+    consensus: Option<String>,
+}
+
 impl Entry {
     /// Reads and checks an entry.
     pub fn read(path: &Path) -> Result<Self> {
-        let mut table: toml::Table = read_toml(path)?;
+        let text = read_text(path)?;
+        let Names { consensus } = parse_toml(path, &text)?;
         // The error of a table names the field, and does not quote the file.
         let malformed = |error: toml::de::Error| {
             let (path, problem) = (path.display(), error.to_string().trim().replace('\n', " "));
             anyhow!("{path} is not an entry.toml as swell join writes it: {problem}")
         };
-        let consensus =
-            table.remove(CONSENSUS).map(|it| it.try_into()).transpose().map_err(malformed)?;
-        let swell_protocol::Entry { validator, bls } = table.try_into().map_err(malformed)?;
+        // A `toml::Table` could not hold a stake of 2^63 or more.
+        let mut table = DeTable::parse(&text).map_err(malformed)?;
+        table.get_mut().remove(CONSENSUS);
+        let swell_protocol::Entry { validator, bls } =
+            Deserialize::deserialize(Deserializer::from(table)).map_err(malformed)?;
         validator.check().map_err(|fault| anyhow!("{}: {fault}", path.display()))?;
         Ok(Self { validator, bls, consensus })
     }

@@ -127,13 +127,13 @@ fn save(roster: &RosterFile, path: &Path) -> Result<()> {
     roster.save(path)?;
     let keyless = validators.bls_keys().filter(Option::is_none).count();
     if (1..validators.len()).contains(&keyless) {
-        eprintln!(
+        note!(
             "{keyless} of the entries lack a `bls` field, so this epoch has no aggregate certificates; see `swell bls-key`."
         );
     }
     let (count, fingerprint) = (validators.len(), roster.fingerprint());
-    println!("Roster {fingerprint} has {count} validators from slot {first_slot} on.");
-    println!("Copy {} to every validator. One that is running needs a SIGHUP.", path.display());
+    say!("Roster {fingerprint} has {count} validators from slot {first_slot} on.")?;
+    say!("Copy {} to every validator. One that is running needs a SIGHUP.", path.display())?;
     Ok(())
 }
 

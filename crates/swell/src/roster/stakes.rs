@@ -92,11 +92,7 @@ impl Stakes {
             })?;
         }
         for (_, member) in members.iter().enumerate().filter(|(at, _)| !matched.contains(at)) {
-            eprintln!(
-                "{:?}, of power {}, has no entry and is left out.",
-                member.label(),
-                member.power
-            );
+            note!("{:?}, of power {}, has no entry and is left out.", member.label(), member.power);
         }
         Ok(())
     }

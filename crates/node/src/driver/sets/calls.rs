@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use swell_protocol::{Absence, Epoch, Input, Slot};
-use swell_store::Kept;
+use swell_store::{Kept, Store};
 
 use super::{AHEAD, Found, Listing, MAX_SPARE_SEATS, Save, Source, State, read, weight};
 use crate::driver::Driver;
@@ -87,6 +87,32 @@ impl Driver {
     /// Whether a set that is given for this slot must first be compared with the disk's.
     pub fn has_only_file_of_set(&self, first_slot: Slot) -> bool {
         self.sets.sequence.contains_key(&first_slot) && self.addresses.set(first_slot).is_none()
+    }
+
+    /// The store, if only it has the set that begins at this slot.
+    pub fn store_of_set(&self, first_slot: Slot) -> Option<Arc<Store>> {
+        self.has_only_file_of_set(first_slot).then(|| self.disk.store().clone())
+    }
+
+    /// Refuses a set that this node could not take even if it had room. It changes nothing.
+    pub fn check_set(&self, set: &ValidatorSet) -> Result<(), Error> {
+        self.sets.terms.check(set)?;
+        if !self.has_set(set.first_slot) {
+            self.sets.check_overlap(&self.addresses, set)?;
+        }
+        Ok(())
+    }
+
+    /// True if a set that begins at this slot was taken before.
+    pub fn has_set(&self, first_slot: Slot) -> bool {
+        self.sets.sequence.contains_key(&first_slot)
+    }
+
+    /// True if the network already goes by a set that begins at this slot, and this node lacks it.
+    pub fn has_missed_set(&self, first_slot: Slot) -> bool {
+        let mut named = self.swarm().epochs_of_peers().into_iter();
+        (self.swarm().is_outvoted() && named.any(|it| it == first_slot))
+            || self.missed_sets().is_some_and(|[first, last]| (first..=last).contains(&first_slot))
     }
 
     /// Takes a set into use, unless it is known. The disk has `found` in its place, if that was read.

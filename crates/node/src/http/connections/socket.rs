@@ -34,6 +34,7 @@ impl Socket {
             access: None,
             is_streaming: false,
             is_waiting: false,
+            has_slow_answer: false,
             has_body: false,
             is_refused: false,
             active_at: Instant::now(),

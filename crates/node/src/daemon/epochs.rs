@@ -1,0 +1,61 @@
+//! What a reload checks before it takes any epoch, since none can be taken back.
+
+use std::collections::BTreeSet;
+use std::error::Error;
+
+use swell_protocol::PublicKey;
+use swell_store::Kept;
+
+use super::apart;
+use crate::handle::Node;
+use crate::kept_sets;
+use crate::status::Mismatch;
+use crate::validators::ValidatorSet;
+
+/// So many of the newest sets that only the disk has are compared. A large one takes a second to read.
+const MAX_READ_SETS: usize = 32;
+
+/// Refuses a file that contradicts a set on the disk, or that has nothing in common with the node's sets.
+pub async fn check_network(node: &Node, sets: &[ValidatorSet]) -> Result<(), Box<dyn Error>> {
+    let (mut is_related, mut read) = (false, 0);
+    for set in sets.iter().rev() {
+        let slot = set.first_slot;
+        let Some(store) = node.ask(move |driver| driver.store_of_set(slot)).await? else {
+            continue;
+        };
+        if let Kept::Intact(kept) = apart(move || kept_sets::read(store.epochs(), slot)).await? {
+            if !kept.matches(set) {
+                return Err(Mismatch::Differs(slot).into());
+            }
+            is_related = true;
+        }
+        read += 1;
+        if read == MAX_READ_SETS {
+            break;
+        }
+    }
+    let held = node.ask(|driver| Vec::from_iter(driver.addresses.unexpired())).await?;
+    let known = BTreeSet::from_iter(held.iter().flat_map(|set| keys(set)));
+    if is_related || sets.iter().flat_map(keys).any(|key| known.contains(&key)) {
+        return Ok(());
+    }
+    Err("the roster has no epoch and no validator in common with this node's; fetch this network's"
+        .into())
+}
+
+/// Refuses a set that the node would refuse even if it had room.
+pub async fn check_fit(node: &Node, set: ValidatorSet) -> Result<(), Box<dyn Error>> {
+    let slot = set.first_slot;
+    let is_new = !node.ask(move |driver| driver.has_set(slot)).await?;
+    let (entries, set) = apart(move || (is_new.then(|| set.check_entries()), set)).await?;
+    if let Some(Err(fault)) = entries
+        && !node.has_missed_set(slot).await?
+    {
+        return Err(fault.into());
+    }
+    Ok(node.ask(move |driver| driver.check_set(&set)).await??)
+}
+
+fn keys(set: &ValidatorSet) -> impl Iterator<Item = PublicKey> {
+    set.roster.validators().iter().map(|it| it.key)
+}

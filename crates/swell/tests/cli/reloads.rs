@@ -1,0 +1,87 @@
+//! A roster that is refused gives the node no epoch.
+
+use std::fs;
+
+use rustix::process::Signal;
+use swell_node::{EpochFile, RosterFile};
+
+use crate::common::{Network, Running, eventually};
+
+/// A lone node with an epoch at `second`.
+fn start(second: u64) -> (Network, Running) {
+    let network = Network::init(1, "--told-slots --slot-ms 10 --retained-slots 100");
+    network.succeeds(&format!("roster change net/roster.toml --at-slot {second}"));
+    let running = Running::logging_to(&network.path("log"), &mut network.command("run @0"));
+    eventually("the start", || network.output("status --json @0").stdout.starts_with(b"{"));
+    assert_eq!(network.post(0, "/v1/slots/1", ""), 204);
+    (network, running)
+}
+
+fn epochs(network: &Network) -> Vec<u64> {
+    network.status(0).roster.epochs.iter().map(|it| it.first_slot).collect()
+}
+
+fn assert_refused(network: &Network, running: &Running, first_slot: u64) {
+    let logged = || fs::read_to_string(network.path("log")).unwrap();
+    running.signal(Signal::HUP);
+    eventually("the reload", || logged().contains("reloaded"));
+    assert!(logged().contains("not reloaded"), "{}", logged());
+    assert!(!epochs(network).contains(&first_slot));
+}
+
+fn insert(roster: &mut RosterFile, at: usize, first_slot: u64) {
+    roster.epochs.insert(at, EpochFile { first_slot, ..roster.epochs[0].clone() });
+}
+
+#[test]
+fn a_new_epoch_does_not_hide_a_later_one_that_differs() {
+    let (network, running) = start(50);
+    network.edit_roster(|roster| {
+        roster.epochs[1].seed = [7; 32];
+        insert(roster, 1, 30);
+    });
+    assert_refused(&network, &running, 30);
+}
+
+#[test]
+fn a_bad_entry_keeps_out_the_epochs_before_it() {
+    let (network, running) = start(50);
+    network.edit_roster(|roster| {
+        insert(roster, 2, 60);
+        insert(roster, 3, 70);
+        roster.epochs[3].validators[0].address = Some("tcp://127.0.0.1:1".into());
+    });
+    assert_refused(&network, &running, 60);
+}
+
+#[test]
+fn an_expired_epoch_still_shows_another_networks_roster() {
+    let (network, running) = start(5);
+    let mut slots = 2..;
+    eventually("the first epoch expires", || {
+        network.post(0, &format!("/v1/slots/{}", slots.next().unwrap()), "");
+        epochs(&network) == [5]
+    });
+    network.edit_roster(|roster| {
+        roster.epochs[0].seed = [7; 32];
+        roster.epochs[1].first_slot = 9000;
+    });
+    assert_refused(&network, &running, 9000);
+}
+
+#[test]
+fn no_cut_of_a_roster_changes_a_later_epoch_but_an_edit_may() {
+    let network = Network::init(2, "--told-slots");
+    let (path, cut) = (network.path("net/roster.toml"), network.path("cut.toml"));
+    let first = fs::read(&path).unwrap().len();
+    network.succeeds("roster change net/roster.toml --at-slot 20");
+    let (whole, text) = (RosterFile::load(&path).unwrap(), fs::read_to_string(&path).unwrap());
+    for end in first..text.len() {
+        fs::write(&cut, &text[..end]).unwrap();
+        assert!(RosterFile::load(&cut).ok().is_none_or(|it| whole.epochs.starts_with(&it.epochs)));
+    }
+    for text in [text, toml::to_string(&whole).unwrap()] {
+        fs::write(&cut, text.replace("stake = 1\n", "stake = 5\n").replace('\n', "\r\n")).unwrap();
+        assert_eq!(RosterFile::load(&cut).unwrap().epochs[1].validators[1].stake, 5);
+    }
+}
