@@ -242,7 +242,7 @@ impl Parts {
                 _ => {}
             }
         }
-        let standing = self.monitor.standing(&cx.view, cx.members);
+        let standing = self.monitor.standing(&cx.view, cx.members, self.keeper.is_awake(cx.now));
         if std::mem::replace(&mut self.standing, standing) != standing {
             cx.command(Command::Standing(standing));
         }

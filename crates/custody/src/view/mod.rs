@@ -170,8 +170,8 @@ impl Monitor {
         }
     }
 
-    /// What the live path and the signer need to know of the view.
-    pub fn standing(&self, view: &View, members: &Membership) -> Standing {
+    /// What the live path and the signer need to know of the view. Unless the node `is_awake`, that is from before a pause.
+    pub fn standing(&self, view: &View, members: &Membership, is_awake: bool) -> Standing {
         let (is_behind, is_outvoted) = (view.is_behind(members), view.rosters.outvoted);
         let confirmed_epoch = view.confirmed_epoch.filter(|_| is_behind || is_outvoted);
         Standing {
@@ -180,7 +180,7 @@ impl Monitor {
             confirmed_epoch,
             unknown_set_from: view.unknown_set_from,
             missed_sets: self.unknown_sets.missed(),
-            is_set_named: view.is_sure_of_set(members) || confirmed_epoch.is_some(),
+            is_set_named: (is_awake && view.is_sure_of_set(members)) || confirmed_epoch.is_some(),
         }
     }
 
@@ -274,7 +274,9 @@ impl Monitor {
         let mut summary = Summary {
             slot: cx.members.slot(),
             is_caught_up: view.is_caught_up(cx.members) && !view.has_left,
-            lacks_headers: !local.knows_headers || view.is_partitioned,
+            lacks_headers: !local.knows_headers
+                || view.is_partitioned
+                || view.unknown_set_from.is_some_and(|first| first <= cx.members.slot()),
             proven: view.proven,
             aged: view.aged,
             poll: view.poll.map(with_age),

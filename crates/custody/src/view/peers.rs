@@ -315,7 +315,8 @@ impl Peers {
             Some(Pace::Steady)
         } else {
             // One liar can cause this for ever.
-            (self.dissent > Dissent::None).then_some(Pace::Slow)
+            (self.dissent > Dissent::None || cx.view.unknown_set_from.is_some())
+                .then_some(Pace::Slow)
         }
     }
 

@@ -7,11 +7,13 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use swell_types::quorum::{self, Weight};
 use swell_types::seam::Report;
 use swell_types::wire::lookup::{Lookup, PAST_SETS_PER_MESSAGE, Setup};
 use swell_types::wire::{Control, List};
 use swell_types::{IndexSet, Membership, PeerId, Slot};
 
+use super::setup;
 use crate::cx::Cx;
 use crate::links::is_follower;
 
@@ -38,7 +40,22 @@ pub struct UnknownSets {
 /// True if a set that begins here is missing, and may have a retained or future slot. No node
 /// takes a set from before its first.
 fn is_lacked(members: &Membership, first_slot: Slot) -> bool {
-    first_slot > members.epochs()[0].first_slot() && !members.has_epoch(first_slot)
+    first_slot > first_retained(members) && !members.has_epoch(first_slot)
+}
+
+/// Where the oldest set begins that a chain must give to an emptied node.
+fn first_retained(members: &Membership) -> Slot {
+    members.epoch_of(members.oldest_slot()).unwrap_or(&members.epochs()[0]).first_slot()
+}
+
+/// True if this node can link to only a part of a small set, and these peers are most of its links, by number and by stake.
+fn are_most_in_reach(cx: &Cx, peers: &IndexSet) -> bool {
+    let epoch = cx.quorum.epoch();
+    let (ayes, noes): (Vec<_>, Vec<_>) = cx.live_peers().partition(|it| peers.contains(it.0));
+    cx.members.is_out_of_reach()
+        && !quorum::is_large(epoch)
+        && ayes.len() > noes.len()
+        && Weight::of(epoch, ayes).exceeds(Weight::of(epoch, noes))
 }
 
 fn tell(cx: &mut Cx, peer: PeerId, first_slots: &[Slot]) {
@@ -58,6 +75,7 @@ impl UnknownSets {
             Report::LinkUp(peer) => {
                 self.words.entry(*peer).and_modify(|word| word.is_outdated = true);
                 tell(cx, *peer, &self.own);
+                self.tell_missed(cx, *peer);
             }
             Report::Message(peer, message) if !is_follower(*peer) => match &**message {
                 Control::Lookup { message: Lookup::PastSets { first_slots } } => {
@@ -68,12 +86,24 @@ impl UnknownSets {
                 }
                 _ => {}
             },
-            Report::LinkDown(_) if cx.is_follower() => self.review(cx),
+            Report::LinkDown(_) | Report::Tick(_)
+                if cx.is_follower() || cx.members.is_out_of_reach() =>
+            {
+                self.review(cx);
+            }
             _ => {}
         }
     }
 
     pub fn on_setup(&mut self, cx: &mut Cx, peer: PeerId, setup: &Setup) {
+        // A setup names all of the peer's sets from its current one on, so any other has been withdrawn.
+        let stands = |slot: &Slot| {
+            *slot < setup::first_slot(setup) || setup.sets.0.iter().any(|set| set.0 == *slot)
+        };
+        if let Some(word) = self.words.get_mut(&peer).filter(|it| !it.lacked.iter().all(stands)) {
+            word.lacked.retain(stands);
+            self.review(cx);
+        }
         self.on_named(cx, peer, setup.sets.0.iter().map(|set| set.0));
     }
 
@@ -98,7 +128,8 @@ impl UnknownSets {
     pub fn on_chain(&mut self, cx: &mut Cx) {
         let (members, current) = (cx.members, cx.members.current_epoch().first_slot());
         let first_slots = members.epochs().iter().map(|epoch| epoch.first_slot());
-        let own = Vec::from_iter(first_slots.take_while(|&first_slot| first_slot < current));
+        let oldest = first_retained(members);
+        let own = Vec::from_iter(first_slots.filter(|it| (oldest..current).contains(it)));
         let new =
             Vec::from_iter(own.iter().copied().filter(|it| self.own.binary_search(it).is_err()));
         for link in &cx.links.all {
@@ -112,13 +143,24 @@ impl UnknownSets {
         self.review(cx);
     }
 
+    /// A follower doubts only what all its upstreams name, so it also hears of the sets that this node lacks.
+    fn tell_missed(&self, cx: &mut Cx, peer: PeerId) {
+        if let Some(missed) = self.missed.filter(|_| is_follower(peer)) {
+            tell(cx, peer, &missed);
+        }
+    }
+
     fn review(&mut self, cx: &mut Cx) {
+        let before = self.missed;
         let current = cx.members.current_epoch().first_slot();
         let first = self.honest_min(cx, |lacked| lacked.range(..current).next().copied());
         let last = self
             .honest_min(cx, |lacked| lacked.range(..current).next_back().map(|&it| Reverse(it)));
         self.missed =
             first.zip(last).map(|(first, Reverse(last))| [first.min(last), first.max(last)]);
+        for link in cx.links.all.iter().filter(|_| self.missed != before) {
+            self.tell_missed(cx, link.peer);
+        }
         cx.env.view.unknown_set_from =
             self.honest_min(cx, |lacked| lacked.range(current..).next().copied());
     }
@@ -136,7 +178,7 @@ impl UnknownSets {
             peers.insert(peer.0);
             let include_honest = match cx.is_follower() {
                 true => self.words.keys().all(|&it| peers.contains(it.0) || cx.link(it).is_none()),
-                false => cx.quorum.includes_honest(&peers),
+                false => cx.quorum.includes_honest(&peers) || are_most_in_reach(cx, &peers),
             };
             include_honest.then_some(value)
         })

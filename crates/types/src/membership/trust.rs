@@ -13,7 +13,10 @@ impl Membership {
         // Peers name only their retained sets. Older ones stay known if this node has never lost track.
         let oldest = self.epoch_of(self.oldest_slot()).map_or(0, |epoch| epoch.first_slot());
         self.named = match self.named {
-            Some([from, until]) if !standing.is_set_named => Some([from, until.min(self.slot)]),
+            // The step to the current slot may have been the pause that has ended the peers' word.
+            Some([from, until]) if !standing.is_set_named => {
+                Some([from, self.recent.iter().take(2).copied().fold(until, Slot::min)])
+            }
             Some([from, until]) if until >= self.oldest_slot() && self.missed_sets().is_none() => {
                 Some([from.min(oldest), Slot::MAX])
             }

@@ -164,6 +164,13 @@ impl Keeper {
         now - self.repairing.ticked_at >= PAUSE
     }
 
+    /// False from a pause of the process until a quorum has been heard again.
+    pub(crate) fn is_awake(&self, now: Time) -> bool {
+        let knowledge = &self.repairing.knowledge;
+        now - self.repairing.ticked_at < STALL
+            && (knowledge.stall_at == Time::ZERO || knowledge.has_checked_since(knowledge.stall_at))
+    }
+
     /// True if this node has missed no header, unless its slot has just leapt.
     pub(crate) fn is_in_touch(&self, cx: &Env) -> bool {
         let state = &self.repairing;
