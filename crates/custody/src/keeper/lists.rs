@@ -187,6 +187,13 @@ impl Keeper {
             self.review(cx, root);
         }
         self.jobs.on_listed(cx.now, root, peer, is_awaited);
+        if is_awaited && validator_key(cx, peer) == Some(header.proposer) {
+            let own = self.ledger.headers_of(header.slot, header.proposer);
+            // An equivocator's word that it has these blocks is worth no wait.
+            for header in own.iter().filter(|_| own.len() > 1) {
+                self.jobs.distrust(header.commitment.root(), peer);
+            }
+        }
         if is_awaited && self.servable(root).is_empty() {
             // An earlier disk may have confirmed this block.
             self.drain.add(cx.now, root);

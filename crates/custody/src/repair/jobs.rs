@@ -320,6 +320,15 @@ impl Jobs {
         has_run_out
     }
 
+    /// Names a root as unobtainable if only this peer lists it. Its fetch goes on, and another lister has it awaited again.
+    pub fn distrust(&mut self, root: Root, peer: PeerId) {
+        self.all.edit(root, |job| {
+            if job.wait == Wait::Awaited && job.listers == [peer] {
+                job.wait = Wait::Unobtainable;
+            }
+        });
+    }
+
     fn most_urgent(&self) -> impl Iterator<Item = (Root, &Job)> {
         self.all.iter().take(self.all.pins().len() + MAX_CONSIDERED)
     }
