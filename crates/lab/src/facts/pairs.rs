@@ -1,7 +1,5 @@
 //! The (validator, block) pairs that the 2 s promise is about, with their floors and deadlines.
 
-use swell_protocol::quorum::SMALL_SET;
-
 use super::Facts;
 use super::floor::Floors;
 use crate::plan::Link;
@@ -112,7 +110,7 @@ impl Facts<'_> {
     }
 
     /// True if the signing rule makes a block's proposer give up its slot. By the clock, its earlier process could
-    /// have signed that slot, and its disk is not the one that it had, or it cannot hear from every validator.
+    /// have signed that slot, and its disk is not the one that it had.
     fn is_lost_to_restart(&self, block: usize) -> bool {
         let (plan, planned) = (self.plan, &self.plan.blocks[block]);
         let (life, start_s) = (&self.lives[planned.proposer], self.publishes[block].start_s);
@@ -123,12 +121,7 @@ impl Facts<'_> {
         let ahead_ms = life.during(restart_s, restart_s).map(|it| it.clock_ahead_ms).max();
         let shown_s = restart_s + ahead_ms.unwrap_or(0).max(0) as f64 / 1e3;
         let earliest = plan.slot_start(planned.slot.saturating_sub(plan.leeway() - 1));
-        let members = plan.members(planned.slot);
-        let answers = |&v: &usize| self.honest[v] && self.lives[v].live(restart_s, start_s);
-        earliest.as_secs_f64() <= shown_s
-            && (life.damage.contains(&restart_s)
-                || members.len() > SMALL_SET
-                || !members.iter().all(answers))
+        earliest.as_secs_f64() <= shown_s && life.damage.contains(&restart_s)
     }
 
     fn excuse(&self, block: usize) -> Option<&'static str> {
