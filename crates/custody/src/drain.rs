@@ -36,7 +36,7 @@ pub struct Debt {
 impl Debt {
     /// Lengthens the debt to cover a claim. Confirmations of a shorter term no longer count.
     fn cover(&mut self, now: Time, lease: &Lease) {
-        let slot = lease.claim.slot();
+        let slot = lease.owed_slot();
         if slot > Some(self.slot) || lease.owed_until > self.until.max(now) {
             self.confirmers = IndexSet::EMPTY;
         }

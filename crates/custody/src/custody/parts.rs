@@ -47,7 +47,7 @@ impl Parts {
             reached: self.keeper.reached(),
             aged: self.keeper.aged_slot(cx.now),
             lasting: self.keeper.lasting_slot(cx),
-            knows_headers: self.keeper.knows_headers(cx, 0),
+            knows_headers: self.keeper.knows_headers(cx, cx.members.current_epoch().first_slot()),
             awaits_poll: self.keeper.awaits_poll(),
         }
     }

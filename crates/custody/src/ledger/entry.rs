@@ -117,11 +117,15 @@ impl Lease {
         Term { slot: self.claim.slot(), left_ms: (self.owed_until - now).as_millis() as u64 }
     }
 
-    pub fn is_owed(&self, now: Time, retention: &Retention) -> bool {
+    /// The slot from which the present retention reaches as far as the claim was promised.
+    pub fn owed_slot(&self) -> Option<Slot> {
         // Peers would refuse a published block beyond the present retention, so that is only kept.
         let extra = if PINS.contains(&self.claim.key()) { self.extra_slots } else { 0 };
-        let slot = self.claim.slot().map(|slot| slot.saturating_add(extra));
-        !self.is_far && retention.is_owed(now, slot, self.owed_until)
+        self.claim.slot().map(|slot| slot.saturating_add(extra))
+    }
+
+    pub fn is_owed(&self, now: Time, retention: &Retention) -> bool {
+        !self.is_far && retention.is_owed(now, self.owed_slot(), self.owed_until)
     }
 }
 

@@ -437,7 +437,9 @@ impl Tally<'_> {
         let are_links_cut_off =
             !lacked.is_empty() && Weight::by_count(cut_off.len(), linked.len()).is_majority();
         let (linked, lacked) = (Weight::of(epoch, linked), Weight::of(epoch, lacked));
-        lacked.includes_honest() || (is_behind_nat && (lacked.exceeds(linked) || are_links_cut_off))
+        // If it reaches only a minority of those with addresses, all of them must say that they have a quorum.
+        let is_in_minority = lacked.exceeds(linked) && !cut_off.is_empty();
+        lacked.includes_honest() || (is_behind_nat && (is_in_minority || are_links_cut_off))
     }
 
     /// Leavers may keep an outrun set in use among themselves for longer than the current set does.
