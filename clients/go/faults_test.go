@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -73,5 +74,16 @@ func TestAStreamThatIsCutBetweenSlicesHasNoGoodEnd(t *testing.T) {
 	_, err := client.ReadStream(t.Context(), 1, "", 0, func([]byte) error { return nil })
 	if !errors.Is(err, io.ErrUnexpectedEOF) {
 		t.Fatal(err)
+	}
+}
+
+func TestAStreamOfAKnownLengthDeclaresIt(t *testing.T) {
+	var declared atomic.Int64
+	client := serve(t, func(w http.ResponseWriter, request *http.Request) {
+		declared.Store(request.ContentLength)
+		w.WriteHeader(http.StatusRequestEntityTooLarge)
+	})
+	if _, err := client.Stream(t.Context(), 1, strings.NewReader("a block"), 0); err == nil || declared.Load() != 7 {
+		t.Fatalf("it declared %d bytes, and gave %v", declared.Load(), err)
 	}
 }

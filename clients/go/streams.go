@@ -1,6 +1,7 @@
 package swell
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -9,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 )
 
@@ -44,6 +46,11 @@ func (c *Client) Stream(ctx context.Context, slot uint64, block io.Reader, wait 
 	if block == nil {
 		block = http.NoBody
 	}
+	var length int64
+	switch block.(type) {
+	case *bytes.Reader, *bytes.Buffer, *strings.Reader:
+		length = int64(block.(interface{ Len() int }).Len())
+	}
 	go func() {
 		_, err := io.Copy(feed, block)
 		feed.CloseWithError(err)
@@ -55,6 +62,8 @@ func (c *Client) Stream(ctx context.Context, slot uint64, block io.Reader, wait 
 	if err != nil {
 		return answer, err
 	}
+	// With a length, the node refuses a block that is too large before it uses up the slot.
+	request.ContentLength = length
 	request.Header.Set("Authorization", "Bearer "+c.token)
 	response, err := c.http.Do(request)
 	if err != nil {

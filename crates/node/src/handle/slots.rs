@@ -14,6 +14,8 @@ use crate::error::Error;
 /// A call waits this long for fresh lists, which outlasts the wait for a silent upstream. It looks this often.
 const LISTS_PATIENCE: Duration = Duration::from_secs(12);
 const LISTS_POLL: Duration = Duration::from_millis(10);
+/// A node that has a quorum waits this long before it says "ask again".
+const CHECK_PATIENCE: Duration = Duration::from_secs(2);
 
 /// What a node knows of one slot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,8 +54,24 @@ impl Node {
     ///
     /// While the node may have missed a header that its peers have, it gives a [transient](Error::is_transient) error.
     pub async fn slot_blocks(&self, slot: Slot) -> Result<Option<SlotBlocks>, Error> {
+        self.ask_about_headers(move |driver| list(driver, slot)).await
+    }
+
+    /// After a stall or a leap of its slot, a node reads its peers' lists again. That takes a round trip, so the call waits for it.
+    pub(super) async fn ask_about_headers<T: Send + 'static>(
+        &self,
+        question: impl Fn(&mut Driver) -> Result<T, Error> + Copy + Send + 'static,
+    ) -> Result<T, Error> {
+        let deadline = Instant::now() + CHECK_PATIENCE;
         self.await_lists().await?;
-        self.ask(move |driver| list(driver, slot)).await?
+        loop {
+            match self.ask(move |driver| (question(driver), driver.swarm().has_quorum())).await? {
+                (Err(Error::CatchingUp), true) if Instant::now() < deadline => {
+                    sleep(LISTS_POLL).await
+                }
+                (answer, _) => return answer,
+            }
+        }
     }
 
     /// Outside the validator set a node hears of blocks only from its peers' lists, so it reads them before it answers.

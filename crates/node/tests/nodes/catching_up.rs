@@ -122,3 +122,14 @@ async fn a_block_behind_nat_reaches_another_validator_behind_nat() {
     let outcome = nodes[4].get(root, Duration::from_secs(12)).await;
     assert!(matches!(outcome, Ok(Outcome::Available(_))), "it is not found");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_question_about_headers_waits_out_the_check_that_follows_a_leap() {
+    let cluster = Cluster::new(4);
+    let nodes = cluster.start().await;
+    for slot in (10..100).step_by(10) {
+        crate::common::advance(&nodes, slot).await;
+        let absent = swell_node::Root::from_bytes([7; 32]);
+        assert_eq!(nodes[0].header(absent).await.unwrap(), None);
+    }
+}

@@ -208,6 +208,11 @@ impl Swarm {
         self.custody.view().is_caught_up(self.members())
     }
 
+    /// True if this node has caught up, and is not partitioned.
+    pub fn has_quorum(&self) -> bool {
+        self.is_caught_up() && !self.custody.view().is_partitioned
+    }
+
     /// True if validators with over a third of the stake, or all connected upstreams, are beyond its live slots.
     pub fn is_behind(&self) -> bool {
         self.custody.view().is_behind(self.members())
