@@ -79,6 +79,9 @@ pub(super) struct Budget {
     /// The most that has been at risk in the uplink beyond the margin. Bad news does not take that back,
     /// or a block that had lost it would send nothing until its margin had grown by as much.
     overdraft: f64,
+    /// What was lost beyond that, having gone because the uplink had just carried other blocks.
+    written_off: f64,
+    sent_chunks: u32,
     /// What may have been spent, and when that is next reckoned.
     limit: f64,
     review_at: Time,
@@ -118,6 +121,8 @@ impl Budget {
             loss: 0.0,
             spent: 0.0,
             overdraft: 0.0,
+            written_off: 0.0,
+            sent_chunks: 0,
             limit: 0.0,
             review_at: now,
             bucket: Bucket::new(pace, 2 * STEP),
@@ -196,7 +201,7 @@ impl Budget {
                 self.tuning.ack_gain * acknowledged + lost_by_entries * chunk_cost(self.layout);
             let earned = self.margin * self.growth(now) + freed;
             self.overdraft = self.overdraft.max(self.spent - earned).min(at_once - self.margin);
-            self.limit = earned + extra.max(self.overdraft);
+            self.limit = earned + extra.max(self.overdraft) + self.written_off;
             // Bursts would overflow the router, and leave the link idle in between.
             let free = (self.limit - self.spent).max(chunk_cost(self.layout));
             let taken = acknowledged / (now - self.started_at).max(STEP).as_secs_f64();
@@ -205,8 +210,20 @@ impl Budget {
             let steady = health * (CARRIED_GAIN * self.carried).min(self.tuning.loaded_lead * pace);
             self.bucket.correct_rate(now, steady.max(per_s * free));
             self.limit += (presumed - freed).max(0.0);
+            if (arrived + lost + lost_by_entries).round() >= self.sent_chunks.into() {
+                self.write_off();
+            }
         }
         self.paced_at().min(self.review_at)
+    }
+
+    /// No seed is on its way, so no acknowledgement will pay the debt that bad news has left. The block goes on
+    /// as its margin grows, and is not silent first. The last chunk and its proof may pass any limit, and stay owed.
+    fn write_off(&mut self) {
+        let debt = self.spent - self.limit;
+        if debt > 2.0 * chunk_cost(self.layout) {
+            self.written_off += debt;
+        }
     }
 
     /// Brings the next review forward to when a local network has answered, and gives its time.
@@ -223,6 +240,7 @@ impl Budget {
     pub fn spend(&mut self, now: Time, id: PieceId) {
         let bytes = piece_bytes(self.layout, id);
         self.spent += bytes as f64;
+        self.sent_chunks += u32::from(matches!(id, PieceId::Chunk(_)));
         self.bucket.spend(now, bytes);
     }
 
@@ -332,6 +350,33 @@ mod tests {
             sent
         };
         assert!(sent_in_a_round_trip(0.0) < 1.0 && sent_in_a_round_trip(1e7) > 1.3);
+    }
+
+    #[test]
+    fn a_block_that_loses_what_the_uplink_was_presumed_to_carry_slows_down_and_does_not_stop() {
+        let (mut budget, mut now) = (budget(Some(PACE)), Time::ZERO);
+        budget.pace = 2e7;
+        budget.beware();
+        budget.note_carried(1e7);
+        let margin = budget.margin / chunk_cost(budget.layout);
+        let mut sent_in_a_round_trip = |lost| {
+            let (end, mut sent) = (now + ROUND_TRIP, 0.0);
+            while now < end {
+                match budget.ready_at(now, || Fates { lost, ..Fates::default() }) {
+                    at if at > now => now = at,
+                    _ => {
+                        budget.spend(now, PieceId::Chunk(0));
+                        sent += 1.0;
+                    }
+                }
+            }
+            sent
+        };
+        let first = sent_in_a_round_trip(0.0);
+        assert!(first > 1.5 * margin);
+        let growth = margin * ROUND_TRIP.div_duration_f64(WINDOW);
+        let second = sent_in_a_round_trip(first);
+        assert!(second > 0.0 && second <= growth, "{second} chunks, of {growth}");
     }
 
     #[test]
