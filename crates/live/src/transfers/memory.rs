@@ -55,6 +55,8 @@ pub(super) const LIVE_GIVE_UP: Duration = Duration::from_secs(15);
 const MAX_QUEUED: Duration = Duration::from_secs(30);
 /// An old block that gains nothing, or that nobody uses, leaves after this long.
 pub(super) const IDLE: Duration = Duration::from_millis(1500);
+/// Askers keep a finished block in memory for no longer than this, which is twice as long as it can be live.
+const MAX_STAY: Duration = Duration::from_secs(60);
 /// An overdue fetch is given this long, in which its rescue has tried every holder.
 const OVERDUE_IDLE: Duration = Duration::from_secs(6);
 /// While other fetches wait for its place, an old block that gets nowhere keeps it for this long.
@@ -78,6 +80,14 @@ fn use_of(transfer: &Transfer) -> Use {
         _ if transfer.is_serving() => Use::Serve,
         _ => Use::Fetch,
     }
+}
+
+/// Whether askers have kept a finished block in memory for too long. Custody can serve it, through the small cache.
+fn has_overstayed(transfer: &Transfer, now: Time, env: &Env) -> bool {
+    transfer.age(now) > MAX_STAY
+        && use_of(transfer) == Use::Fetch
+        && transfer.held().has_verdict()
+        && env.stock.chunks(transfer.id().root).len() >= transfer.held().layout().k()
 }
 
 struct Entry {
@@ -443,7 +453,7 @@ impl Memory {
     /// - **A blob** leaves memory when it has been idle, and never becomes old. Until its block is signed it stays for
     ///   longer, since a peer that has stalled can get its bytes in no other way.
     /// - **Old.** A fetch that has stalled is stopped. The block leaves memory once it is idle,
-    ///   unless it is being decoded .
+    ///   unless it is being decoded. A finished one leaves after [`MAX_STAY`] even if it is in use.
     pub fn tend(&mut self, cx: &mut Cx, env: &Env) {
         let now = cx.now;
         let members = &env.peers.members;
@@ -515,7 +525,8 @@ impl Memory {
             let is_needed =
                 transfer.is_live() || transfer.fetcher().is_some() || transfer.is_decoding();
             let patience = if transfer.borrower().is_some() { loans::LOAN_IDLE } else { IDLE };
-            !is_needed && now - transfer.used_at() > patience
+            !is_needed
+                && (now - transfer.used_at() > patience || has_overstayed(transfer, now, env))
         });
         for Entry { mut transfer, .. } in idle {
             self.quotas.insert(transfer.id(), std::mem::take(transfer.quotas()));
