@@ -39,12 +39,18 @@ pub struct Promise {
     pub slots: u64,
     /// Its running time.
     pub time: Duration,
+    /// True if a published block is kept for that time, however fast the slots go.
+    pub is_timed: bool,
 }
 
 impl Promise {
     /// The shortest that covers both.
     pub fn longer(self, other: Self) -> Self {
-        Self { slots: self.slots.max(other.slots), time: self.time.max(other.time) }
+        Self {
+            slots: self.slots.max(other.slots),
+            time: self.time.max(other.time),
+            is_timed: self.is_timed || other.is_timed,
+        }
     }
 }
 

@@ -49,11 +49,13 @@ impl Field for Stamp {
     fn write(&self, sink: &mut impl Sink) {
         sink.put(&self.run.to_le_bytes()).put(&(self.time.as_nanos() as u64));
         sink.put(&self.promise.slots).put(&(self.promise.time.as_millis() as u64));
+        sink.put(&self.promise.is_timed);
     }
 
     fn read(input: &mut Bytes) -> Result<Self, Malformed> {
         let (stamp, (slots, ms)) = (Self::read_time(input)?, Field::read(input)?);
-        Ok(Self { promise: Promise { slots, time: Duration::from_millis(ms) }, ..stamp })
+        let (time, is_timed) = (Duration::from_millis(ms), Field::read(input)?);
+        Ok(Self { promise: Promise { slots, time, is_timed }, ..stamp })
     }
 }
 

@@ -39,7 +39,7 @@ impl Parts {
             ledger: Ledger { may_hold: self.keeper.is_unread(), ..Ledger::default() },
             network: Network {
                 is_current: is_caught_up && !view.has_left,
-                retained_from: self.keeper.retained_from(cx),
+                retained_from: self.keeper.retained_from(cx, false),
                 aged: view.aged,
             },
             ..Evidence::default()
@@ -54,7 +54,9 @@ impl Parts {
         named_slot: Option<Slot>,
         since: Time,
     ) -> Evidence {
-        let (general, facts) = (self.general_evidence(cx), self.keeper.facts(root, cx.members));
+        let (mut general, facts) = (self.general_evidence(cx), self.keeper.facts(root, cx.members));
+        general.network.retained_from =
+            self.keeper.retained_from(cx, self.keeper.owes(cx.now, root));
         let ledger = Ledger {
             may_hold: general.ledger.may_hold || is_held(&facts) || facts.may_be_whole,
             has_verdict: facts.is_valid.is_some(),

@@ -20,6 +20,7 @@ use super::headers::claim_room;
 use super::repairing::Round;
 use super::supplies::weight;
 use crate::cx::{Cx, Env};
+use crate::ledger::Entry;
 use crate::repair::{Candidate, Fate};
 use crate::view::MAX_LEAD_RETENTIONS;
 
@@ -113,7 +114,10 @@ impl Keeper {
         let was_deleted = self.ledger.tombstones.covers(root, header.slot);
         let is_over = is_expired && (left < LEAST_LEFT || was_deleted);
         let epoch = cx.members.schedule_of(header.slot);
+        // A pin may become the last copy, and an emptied node hears of a block only by its header.
+        let is_pinned = self.ledger.get(root).is_some_and(Entry::has_pin);
         let is_for_others = !cx.is_follower()
+            && !is_pinned
             && !may_lack_set(cx, header.slot, candidate.set_from, candidate.listers())
             && epoch.is_some_and(|epoch| {
                 epoch.find(&cx.members.key()).is_none()

@@ -124,6 +124,10 @@ impl Keeper {
                 && (is_covered || (fits && self.adopt_offered(cx, key, commitment, term)))
             {
                 self.fetch_offered(cx, peer, root);
+                // This node may have passed the header over, as that of a set which it was not in.
+                if let Some(header) = self.candidates.latest(root) {
+                    self.judge(cx, &header);
+                }
             }
         }
         let mut unread = Vec::from_iter(blocks.iter().map(|&(block, term)| (block.root(), term)));

@@ -37,6 +37,8 @@ pub struct Lease {
     pub floor: Slot,
     /// By so many slots the retention under which it was saved exceeds the present one.
     pub(super) extra_slots: u64,
+    /// True if the present retention promises a running time, or one did under which the claim was saved.
+    pub(super) is_timed: bool,
     /// When this process made the claim, or read it from the disk.
     pub since: Time,
     /// The end of the running time that is promised to others.
@@ -60,6 +62,7 @@ impl Lease {
         Self {
             floor: claim.least_slot(),
             extra_slots: 0,
+            is_timed: !retention.promised().is_zero(),
             claim,
             on_disk: OnDisk::Absent,
             since: now,
@@ -75,6 +78,7 @@ impl Lease {
         self.floor = self.floor.max(replaced.floor);
         self.claim.raise_to(self.floor);
         self.extra_slots = self.extra_slots.max(replaced.extra_slots);
+        self.is_timed |= replaced.is_timed;
         self.owed_until = self.owed_until.max(replaced.owed_until);
         self.kept_until = self.kept_until.max(replaced.kept_until);
     }
@@ -325,6 +329,10 @@ impl Entry {
     ) -> Option<Term> {
         let owed = self.latest().filter(|lease| counts(lease) && lease.is_owed(now, retention));
         owed.map(|lease| lease.term(now)).reduce(longer)
+    }
+
+    pub fn has_pin(&self) -> bool {
+        PINS.iter().any(|key| self.leases.contains_key(key))
     }
 
     /// What is left of the root's pins.

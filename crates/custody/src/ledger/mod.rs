@@ -366,7 +366,7 @@ impl Ledger {
     /// When a claim ends, if its slot no longer keeps it.
     fn ends_at(&self, entry: &Entry, lease: &Lease, first_false: Option<Slot>) -> Option<Time> {
         let (slot, is_signed) = (lease.claim.slot()?, lease.claim.signed().is_some());
-        let until = if entry.is_bare() || (is_signed && self.retention.promised().is_zero()) {
+        let until = if entry.is_bare() || (is_signed && !lease.is_timed) {
             lease.owed_until
         } else {
             lease.kept_until

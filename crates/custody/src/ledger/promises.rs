@@ -11,7 +11,11 @@ use crate::Promise;
 impl Ledger {
     pub fn promise(&self) -> Promise {
         let calendar = self.retention.calendar();
-        Promise { slots: calendar.span(calendar.kept()), time: self.retention.kept() }
+        Promise {
+            slots: calendar.span(calendar.kept()),
+            time: self.retention.kept(),
+            is_timed: !self.retention.promised().is_zero(),
+        }
     }
 
     /// The disk has given the retention and the age of each of a root's claims.
@@ -28,6 +32,7 @@ impl Ledger {
             let Some(entry) = self.get(root) else { return };
             let Some(mut lease) = entry.lease(key).cloned() else { continue };
             lease.extra_slots = extra_slots;
+            lease.is_timed |= promise.is_timed;
             lease.kept_until = now + promise.time.saturating_sub(age);
             if PINS.contains(&key) && !self.retention.promised().is_zero() {
                 lease.owed_until = lease.kept_until;

@@ -10,6 +10,7 @@ use swell_lab::disk::{FaultyDisk, MemoryDisk, Unsynced};
 use swell_protocol::{Claim, Header, IndexSet, LinkRates, SecretKey, Slot};
 use swell_store::{Disk, GuardError};
 
+use crate::failures::{Call, Failing};
 use crate::rig::Held;
 use crate::{Block, Store, chain, files, open};
 
@@ -227,5 +228,27 @@ fn a_directory_of_format_4_opens_whole_also_after_a_power_cut() {
         assert!(
             store.guard().record(300, block(2).root()).is_err() && below.open("rounds").is_ok()
         );
+    }
+}
+
+#[test]
+fn nothing_is_saved_until_the_new_identity_is_synced() {
+    for calls in [&[Call::Write], &[Call::Sync]] {
+        let disk = Failing::over(&directory("format-4/2e02cc78"));
+        let before = files(&disk, "");
+        disk.fail(calls, "identity", 0..usize::MAX);
+        let store = open(&disk);
+        store.retry();
+        assert!(store.supply(301, &block(3).encoded).is_err() && store.health().is_err());
+        assert_eq!(files(&disk, ""), before);
+        assert!(block(2).load(&store).chunks.starts_with(&block(2).pieces(0..32).chunks));
+
+        disk.recover();
+        store.retry();
+        assert_eq!((store.health(), store.supply(301, &block(3).encoded)), (Ok(()), Ok(())));
+        store.reserve(301).unwrap();
+        let mut format = [0; 4];
+        disk.open("identity").unwrap().read_at(8, &mut format).unwrap();
+        assert_eq!(u32::from_le_bytes(format), 5);
     }
 }

@@ -24,6 +24,8 @@ pub(crate) struct Opening {
     is_used: Option<bool>,
     /// Whether the identity has been read, or written.
     is_identified: bool,
+    /// The earlier format that the identity has given. A later read may show a new one that is torn or not synced.
+    outdated: Option<Record>,
     /// Whether a record with our seal has been found.
     has_our_seal: bool,
 }
@@ -124,14 +126,20 @@ impl Store {
             identity::write(disk, chain, key)?;
         } else if !opening.is_identified {
             *step = identity::NAME;
-            let mended = match identity::check(disk, chain, key) {
+            let record = opening.outdated.map_or_else(|| identity::check(disk, chain, key), Ok);
+            let mended = match record {
                 Ok(Record::Intact) => Ok(()),
-                Ok(Record::Outdated(format)) => {
-                    tracing::info!("migrating the data directory to format {}", FORMAT_VERSION);
+                Ok(record @ Record::Outdated(format)) => {
+                    if opening.outdated.replace(record).is_none() {
+                        tracing::info!("migrating the data directory to format {}", FORMAT_VERSION);
+                    }
+                    // An earlier release would delete whatever is saved under its identity.
+                    self.disk.set_open(false);
                     if format == format3::FORMAT_VERSION {
                         format3::delete_stale_rounds(disk, &self.seal)?;
                     }
-                    identity::write(disk, chain, key)
+                    identity::write(disk, chain, key)?;
+                    Ok(())
                 }
                 Ok(Record::Damaged) => check_seal().map(|()| identity::write(disk, chain, key))?,
                 // The operator has deleted a file that could never be read.

@@ -4,6 +4,7 @@
 //! as [peers support it](crate::view::View::supported). Peers' slots show it even while the node's own stands still,
 //! but nothing is deleted by them alone.
 
+use swell_codec::Root;
 use swell_types::{RETAINED_SLOTS, Slot, Time};
 
 use crate::cx::Env;
@@ -22,24 +23,30 @@ pub fn is_term_over(cx: &Env, slot: Slot, until: Time) -> bool {
 
 impl Keeper {
     /// The first slot that clients are not told is past the retention, whatever the time.
-    pub(crate) fn retained_from(&self, cx: &Env) -> Slot {
+    /// `is_owed` says that the ledger owes the block in question, so that no earlier deletion counts.
+    pub(crate) fn retained_from(&self, cx: &Env, is_owed: bool) -> Slot {
         let is_caught_up = cx.view.is_caught_up(cx.members);
         let own = if is_caught_up { self.ledger.retention.confirmed() } else { 0 };
         let (calendar, slot) = (cx.members.calendar(), own.max(proven_slot(cx)));
-        // A longer retention brings no deleted block back. A chain that replays sees no slot expire early.
+        // A longer retention alone brings no deleted block back. A chain that replays sees no slot expire early.
         let deleted = Some(self.expiry.deleted_before)
-            .filter(|&it| it <= calendar.before(slot, RETAINED_SLOTS));
+            .filter(|&it| !is_owed && it <= calendar.before(slot, RETAINED_SLOTS));
         calendar.oldest_for_clients(slot).max(deleted.unwrap_or(0))
+    }
+
+    /// True if a claim on this root is in force.
+    pub(crate) fn owes(&self, now: Time, root: Root) -> bool {
+        self.ledger.get(root).is_some_and(|entry| entry.is_owed(now, &self.ledger.retention))
     }
 
     /// True if the term of every block of a slot is over. `knows_headers` says that the ledger lacks no header that peers owe.
     pub(crate) fn is_slot_expired(&self, cx: &Env, slot: Slot, knows_headers: bool) -> bool {
         let mut claims = self.ledger.in_slots(slot..slot.saturating_add(1)).map(|(_, it)| it);
-        if slot >= self.retained_from(cx) {
+        let is_owed = claims
+            .any(|it| it.claim.signed().is_some() && it.is_owed(cx.now, &self.ledger.retention));
+        if slot >= self.retained_from(cx, is_owed) {
             false
-        } else if claims
-            .any(|it| it.claim.signed().is_some() && it.is_owed(cx.now, &self.ledger.retention))
-        {
+        } else if is_owed {
             slot < cx.view.aged.min(self.aged_slot(cx.now))
         } else {
             // After all have restarted, nobody knows an earlier slot's age. It is over if nobody owes a block of it.

@@ -150,3 +150,23 @@ fn one_key_has_room_for_about_a_thousand_of_the_largest_blocks() {
     }
     assert!((1000..1020).contains(&net.nodes[0].disk.roots.len()));
 }
+
+#[test]
+fn a_wiped_node_takes_back_the_blocks_that_it_drained_to_a_joiner() {
+    let mut net = Net::new(2, 0, by_default);
+    let mut validators = net.epoch.roster().validators().to_vec();
+    validators[0].stake = 3;
+    let roster = swell_types::Roster::new(validators).unwrap();
+    net.epoch = Arc::new(Epoch::first(0, roster, [1; 32], Arc::new(Listed(vec![0]))));
+    net.replace_sets(&[(0, 0..1), (10, 0..2)], false);
+    let root = published(&mut net, [0]);
+    net.advance(140);
+    // The joiner forgets the header, and then finds it in an expired slot of a set that it was not in.
+    net.restart(1);
+    net.run(20);
+    assert!(drains(&mut net, 0));
+    net.wipe(0);
+    net.wait_until_ready(0);
+    assert!(net.hold([0], root));
+    assert!(matches!(net.header(0, root), Ok(Some(_))));
+}

@@ -264,7 +264,7 @@ fn a_claim_lasts_for_the_retention_under_which_it_was_saved() {
     let roots = [supplied(&mut net, [0]), published(&mut net, [0])];
     net.run(5);
     net.restart(0);
-    let promise = crate::Promise { slots: 500, time: Duration::from_secs(600) };
+    let promise = crate::Promise { slots: 500, time: Duration::from_secs(600), is_timed: false };
     for root in roots {
         let keys = net.nodes[0].disk.roots[&root].1.keys();
         let claims = keys.map(|&key| (key, promise, Duration::ZERO)).collect();
@@ -276,4 +276,45 @@ fn a_claim_lasts_for_the_retention_under_which_it_was_saved() {
     assert_eq!(named_slot(&net, 0, roots[0]), Some(1));
     net.advance(60);
     assert!(net.run_until(700, is_empty));
+}
+
+#[test]
+fn a_start_that_counts_only_slots_keeps_a_block_for_the_time_that_it_was_promised() {
+    let settings: [fn(&mut Config); 3] = [
+        only_slots_count,
+        |config| config.retained_slots = Some(config.calendar().retained()),
+        |config| config.retained_slots = Some(config.calendar().retained() + 20),
+    ];
+    for configure in settings {
+        let mut net = Net::new(1, 0, by_default);
+        let (root, promise) = (published(&mut net, [0]), net.keeper(0).promise());
+        while net.slot < promise.slots + 50 {
+            net.advance(10);
+            published(&mut net, [0]);
+        }
+        net.configure = configure;
+        net.stop(0);
+        net.start_untold(0);
+        let keys = net.nodes[0].disk.roots[&root].1.keys();
+        let claims = keys.map(|&key| (key, promise, Duration::ZERO)).collect();
+        net.input(0, Input::Disk(DiskNews::Promised(root, claims)));
+        net.advance(1);
+        net.run(595);
+        assert!(net.hold([0], root));
+        assert!(net.run_until(700, |net| !net.hold([0], root)));
+    }
+}
+
+#[test]
+fn a_slot_that_an_earlier_process_has_deleted_is_not_expired_once_its_block_is_back() {
+    let mut net = Net::new(4, 0, |config| config.retained_slots = Some(5000));
+    let root = published(&mut net, 0..4);
+    net.advance(150);
+    net.wipe(3);
+    net.input(3, Input::Disk(DiskNews::DeletedBefore(40)));
+    net.wait_until_ready(3);
+    assert!(net.hold([3], root));
+    let (custody, members) = net.nodes[3].process.as_ref().unwrap();
+    let is_expired = |slot| custody.is_slot_expired(net.now, members, slot, true);
+    assert_eq!([0, 1].map(is_expired), [true, false]);
 }
