@@ -40,7 +40,7 @@ pub enum Output {
     Live(Command),
     /// Keep these spans of validators' signatures on disk. They cover all earlier ones.
     Witnessed(Vec<Span>),
-    /// Keep on disk that those spans may lack headers of this slot, and of earlier ones.
+    /// Keep on disk that those spans may lack headers of this slot, and of earlier ones. It replaces the last such slot.
     Missed(Slot),
     /// Give this beacon to a peer, which passes it to any other process with this node's key.
     Beacon(PeerId, Box<Beacon>),

@@ -18,7 +18,7 @@ use crate::slots::{coming_turns, could_sign};
 use crate::start::Start;
 use crate::twins::{self, Echoes, Heartbeat, LEASE, LONGEST_PAUSE, Reaction, TAKEOVER_SILENCE};
 use crate::votes::Votes;
-use crate::witness::Witness;
+use crate::witness::{OPEN_GAP, Witness};
 use crate::{Cx, Output};
 
 /// The roots of this many of the key's own slots are remembered, which is more than any retention has heights.
@@ -200,14 +200,14 @@ impl Signer {
         match report {
             &Report::LinkUp(peer) if FollowerId::of(peer).is_none() => {
                 self.linked.insert(peer);
-                self.votes.on_link(peer);
+                self.votes.on_link(peer, members);
                 if let State::Inquiring(inquiry) = &mut self.state {
                     inquiry.on_link_up(cx!(self, now, members), peer);
                 }
             }
             &Report::LinkDown(peer) => {
                 self.linked.remove(&peer);
-                self.votes.on_link(peer);
+                self.votes.on_link(peer, members);
             }
             Report::Tick(links) => self.on_tick(now, members, links),
             Report::Header(header) => self.on_header(now, members, **header),
@@ -249,6 +249,11 @@ impl Signer {
             State::Inquiring(last) => last.needs.max(Continuity::Running),
             _ => Continuity::Linked,
         };
+        if let State::Inquiring(last) = &self.state
+            && self.votes.are_needed()
+        {
+            inquiry.follow(last, members);
+        }
         self.state = State::Inquiring(inquiry.into());
         self.inquired_at = now;
         if self.heartbeat.is_some() {
@@ -271,6 +276,7 @@ impl Signer {
         inquiry.review(cx, !self.witness.records.is_empty(), turn);
         start.review(inquiry, members);
         self.votes.ask(cx, |slot| own.contains_key(&slot));
+        self.witness.correct_gap(cx, || inquiry.supports_slot(&self.config.seed, members));
         self.is_new &= !inquiry.is_over() || inquiry.is_alone();
         if inquiry.is_over() && self.votes.are_held(members) {
             self.is_spare = false;
@@ -291,7 +297,7 @@ impl Signer {
     }
 
     fn on_message(&mut self, now: Time, members: &Membership, peer: PeerId, message: &Signing) {
-        let cx = cx!(self, now, members);
+        let (cx, missed) = (cx!(self, now, members), message.missed());
         match message {
             Signing::Ask { nonce } => self.witness.on_ask(cx, peer, *nonce),
             Signing::AskFor { nonce, subject } => {
@@ -300,34 +306,45 @@ impl Signer {
             Signing::Relay { nonce, witnesses } => {
                 self.witness.on_relay(cx, peer, *nonce, &witnesses.0);
             }
-            Signing::SignedAnswer { testimony, .. } if testimony.subject != members.key() => {
+            Signing::SignedAnswer { testimony, .. }
+            | Signing::SignedGapAnswer { testimony, .. }
+                if testimony.subject != members.key() =>
+            {
                 self.witness.pass_back(cx, peer, testimony.subject, message);
             }
-            Signing::SignedAnswer { witness: key, testimony, signature } => {
+            Signing::SignedAnswer { witness: key, testimony, signature }
+            | Signing::SignedGapAnswer { witness: key, testimony, signature, .. } => {
                 if let State::Inquiring(inquiry) = &mut self.state
                     && let Some(witness) = cx.members.find(key)
                     && inquiry.take_question(peer, witness, testimony.nonce)
-                    && key.signed(&testimony.statement(&cx.config.chain), signature)
+                    && key.signed(&testimony.statement_with(&cx.config.chain, missed), signature)
                 {
-                    self.on_testimony(now, members, witness, testimony);
+                    self.on_testimony(now, members, witness, testimony, missed);
                 }
             }
-            Signing::Answer { testimony } => {
+            Signing::Answer { testimony } | Signing::GapAnswer { testimony, .. } => {
                 self.heartbeat.iter_mut().for_each(|it| it.on_answer(testimony.nonce));
                 if matches!(self.state, State::Inquiring(_)) {
-                    self.votes.on_answer(peer, testimony.slot, members);
+                    self.votes.on_answer(peer, testimony, members);
                 }
                 if let State::Inquiring(inquiry) = &mut self.state
                     && inquiry.take_question(peer, peer, testimony.nonce)
                 {
-                    self.on_testimony(now, members, peer, testimony);
+                    self.on_testimony(now, members, peer, testimony, missed);
                 }
             }
         }
     }
 
     /// Takes a witness's answer, unless one of its headers is forged.
-    fn on_testimony(&mut self, now: Time, members: &Membership, peer: PeerId, said: &Testimony) {
+    fn on_testimony(
+        &mut self,
+        now: Time,
+        members: &Membership,
+        peer: PeerId,
+        said: &Testimony,
+        missed: Option<Slot>,
+    ) {
         let ends = said.spans.0.iter().flat_map(|(first, last)| [first, last]);
         for header in ends.map(|end| end.of(members.key())) {
             if self.signed(header.slot) == Some(header.id().root) {
@@ -357,7 +374,7 @@ impl Signer {
             if !inquiry.has_answers() && self.heartbeat.is_some() {
                 self.heartbeat = Some(Heartbeat::new(now));
             }
-            inquiry.on_answer(now, peer, said);
+            inquiry.on_answer(now, members, peer, said, missed);
         }
         self.review(now, members);
     }
@@ -434,6 +451,7 @@ impl Signer {
         } else {
             self.state = State::Standby { until: lease_end };
             self.echoes = Echoes::default();
+            self.outputs.push_back(Output::Missed(OPEN_GAP));
         }
     }
 
@@ -465,6 +483,7 @@ impl Signer {
         self.config.has_had_peers |= held
             .any(|epoch| epoch.first_slot() <= members.slot() && members.count_others(epoch) > 0);
         self.votes.on_chain(members);
+        self.witness.on_chain(cx!(self, now, members));
         self.wake(now, members);
         self.review(now, members);
     }
@@ -483,7 +502,7 @@ impl Signer {
 
     /// Takes what the disk has of [`Output::Missed`].
     pub fn on_missed(&mut self, slot: Slot) {
-        self.witness.missed = self.witness.missed.max(Some(slot));
+        self.witness.on_missed(slot);
     }
 
     /// True while custody, which also has headers, is partly unread.

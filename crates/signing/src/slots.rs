@@ -1,6 +1,11 @@
 //! Which slots a process can sign while the chain is in a given one.
 
-use swell_types::{Membership, Slot};
+use swell_types::{Membership, Slot, Time};
+
+/// True until a chain that tells its slots has told this process one.
+pub(crate) fn is_guessed(members: &Membership) -> bool {
+    !members.follows_clock() && members.time_into_slot(Time::NEVER).is_none()
+}
 
 /// True if a node in the slot `start`, or an earlier one, may have signed `slot`. A block can be signed
 /// early: for one of the next rounds, or for the first round of one of the next heights.

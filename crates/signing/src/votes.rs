@@ -14,13 +14,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use swell_types::seam::{Command, Links};
-use swell_types::wire::signing::Signing;
+use swell_types::wire::signing::{Signing, Testimony};
 use swell_types::{Membership, PeerId, Slot, Time};
 
 use crate::Cx;
 use crate::slots::{could_sign, near_turns};
 use crate::voters::Voters;
 
+/// Marks a question that a voter answers only once it knows its slot. The link shows that the answer is fresh.
+pub(crate) const VOTE_NONCE: [u8; 16] = [0; 16];
 /// By the clock, a vote lasts for a second at least, and is renewed this often.
 const RENEWAL: Duration = Duration::from_millis(500);
 /// A voter that has yet to be told the slot is asked again after a quarter of the slot's age, within these bounds.
@@ -45,6 +47,8 @@ pub(crate) struct Votes {
     voters: BTreeMap<Slot, Voters>,
     /// The vote on each link that has had an answer.
     votes: BTreeMap<PeerId, Vote>,
+    /// Each voter's last vote on an earlier link that gave any slot. No twin can get those slots.
+    earlier: BTreeMap<PeerId, Vote>,
     /// When each voter was last asked or dialled.
     tried_at: BTreeMap<PeerId, Time>,
 }
@@ -55,6 +59,8 @@ struct Vote {
     after: Option<Slot>,
     /// The slot of the voter's latest answer.
     until: Slot,
+    /// False while `after` may be the guess of a voter that has restarted. The vote gives nothing yet.
+    is_firm: bool,
 }
 
 /// True if a vote that was given in the slot `given` reaches as far as `slot`.
@@ -66,22 +72,31 @@ impl Vote {
     fn is_free(&self, slot: Slot, members: &Membership) -> bool {
         self.after.is_none_or(|after| !reaches(after, slot, members))
     }
+
+    fn gives(&self, slot: Slot, members: &Membership) -> bool {
+        self.is_firm && self.is_free(slot, members) && reaches(self.until, slot, members)
+    }
 }
 
 impl Votes {
+    /// True once this process has proof of a living twin.
+    pub fn are_needed(&self) -> bool {
+        self.are_needed
+    }
+
     /// True if this process may sign `slot`.
     pub fn give(&self, slot: Slot, members: &Membership) -> bool {
-        self.most(slot, members, |it| it.is_free(slot, members) && reaches(it.until, slot, members))
+        self.gave_or(slot, members, |it| it.gives(slot, members))
     }
 
     /// True if the votes give `slot`, or will once the voters get there.
     pub fn will_give(&self, slot: Slot, members: &Membership) -> bool {
-        self.most(slot, members, |it| it.is_free(slot, members))
+        self.gave_or(slot, members, |it| it.is_free(slot, members))
     }
 
     /// True if this process has the links to most of the current set's voters, or needs none.
     pub fn are_held(&self, members: &Membership) -> bool {
-        self.most(members.slot(), members, |_| true)
+        self.most(members.slot(), members, |peer| self.votes.contains_key(&peer))
     }
 
     /// True while this process lets its twin try for the majority that it lacks itself.
@@ -90,9 +105,16 @@ impl Votes {
         self.short_since.is_some_and(|since| (now - since).as_secs() % period >= CLAIMING.as_secs())
     }
 
-    fn most(&self, slot: Slot, members: &Membership, test: impl Fn(&Vote) -> bool) -> bool {
+    /// True if most voters gave `slot` on an earlier link, or have a vote that passes the test.
+    fn gave_or(&self, slot: Slot, members: &Membership, test: impl Fn(&Vote) -> bool) -> bool {
+        self.most(slot, members, |peer| {
+            self.votes.get(&peer).is_some_and(&test)
+                || self.earlier.get(&peer).is_some_and(|it| it.gives(slot, members))
+        })
+    }
+
+    fn most(&self, slot: Slot, members: &Membership, passes: impl Fn(PeerId) -> bool) -> bool {
         let epoch = members.epoch_of(slot).unwrap_or(members.current_epoch());
-        let passes = |peer| self.votes.get(&peer).is_some_and(&test);
         !self.are_needed
             || self.voters.get(&epoch.first_slot()).is_some_and(|it| it.is_majority(passes))
     }
@@ -113,21 +135,32 @@ impl Votes {
         self.are_contested = true;
         self.short_since = None;
         self.votes.clear();
+        self.earlier.clear();
     }
 
-    /// A link has begun or ended.
-    pub fn on_link(&mut self, peer: PeerId) {
-        self.votes.remove(&peer);
+    /// A link has begun or ended. A chain that tells its slots may wait for one that the last link gave.
+    pub fn on_link(&mut self, peer: PeerId, members: &Membership) {
+        if let Some(Vote { after, until, is_firm: true }) = self.votes.remove(&peer) {
+            // A voter that is ahead may be in a false slot.
+            let until = until.min(members.slot());
+            if after < Some(until) && !members.follows_clock() {
+                self.earlier.insert(peer, Vote { after, until, is_firm: true });
+            }
+        }
         self.tried_at.remove(&peer);
     }
 
     /// A peer has named its slot in an answer on its own link.
-    pub fn on_answer(&mut self, peer: PeerId, slot: Slot, members: &Membership) {
-        // A voter that has just restarted may only guess its slot.
-        let present = slot.max(members.slot());
+    pub fn on_answer(&mut self, peer: PeerId, said: &Testimony, members: &Membership) {
+        let present = said.slot.max(members.slot());
         let first = self.are_contested.then_some(present);
-        let after = self.votes.get(&peer).map_or(first, |vote| vote.after.min(Some(present)));
-        self.votes.insert(peer, Vote { after, until: slot });
+        let firm = self.votes.get(&peer).filter(|vote| vote.is_firm);
+        let after = firm.map_or(first, |vote| vote.after.min(Some(present)));
+        let is_firm = firm.is_some()
+            || after.is_none()
+            || members.follows_clock()
+            || said.nonce == VOTE_NONCE;
+        self.votes.insert(peer, Vote { after, until: said.slot, is_firm });
     }
 
     pub fn on_chain(&mut self, members: &Membership) {
@@ -153,14 +186,14 @@ impl Votes {
             Some(age) if !members.follows_clock() => (age / 4).clamp(RETRY.0, RETRY.1),
             _ => RENEWAL,
         };
+        let is_lacking = |it: &Vote| !it.is_firm || (has_use && it.until != members.slot());
         for peer in self.voters.values().flat_map(Voters::peers) {
             if cx.linked.contains(&peer)
-                && self.votes.get(&peer).is_none_or(|it| has_use && it.until != members.slot())
+                && self.votes.get(&peer).is_none_or(is_lacking)
                 && self.tried_at.get(&peer).is_none_or(|&at| now - at >= gap)
             {
                 self.tried_at.insert(peer, now);
-                // Any answer on this link is a vote, so the nonce need not be fresh.
-                cx.send(peer, Signing::Ask { nonce: [0; 16] });
+                cx.send(peer, Signing::Ask { nonce: VOTE_NONCE });
             }
         }
     }

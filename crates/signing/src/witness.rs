@@ -11,7 +11,11 @@ use swell_types::{PeerId, PublicKey, Slot, Time};
 
 use crate::Cx;
 use crate::records::Records;
+use crate::slots::is_guessed;
+use crate::votes::VOTE_NONCE;
 
+/// On the disk, this is the end of a gap that lasts until a process is next active.
+pub(crate) const OPEN_GAP: Slot = Slot::MAX;
 /// A relayed question waits this long for its answer, and counts towards the limits until then.
 const RELAY_TIMEOUT: Duration = Duration::from_secs(2);
 /// A relay has at most this many questions of one asker, and as many to one witness. Nobody can thus make
@@ -38,6 +42,8 @@ pub(crate) struct Witness {
     pub missed: Option<Slot>,
     /// From this time on, a twin may have been the witness. That goes into `missed` once this process is active again.
     pub replaced_at: Option<Time>,
+    /// The peers that have asked for a vote in a told slot, and that slot.
+    voted_in: BTreeMap<PeerId, Slot>,
     /// By asker and witness.
     relayed: BTreeMap<(PeerId, PeerId), Question>,
     /// When each key's present run of links began, and when one was last live.
@@ -56,17 +62,46 @@ impl Witness {
     }
 
     /// Answers a linked validator's question about its own key.
-    pub fn on_ask(&self, cx: &mut Cx, peer: PeerId, nonce: [u8; 16]) {
-        if let Some(subject) = cx.members.key_of(peer) {
-            cx.send(peer, Signing::Answer { testimony: self.testify(cx, subject, nonce) });
+    pub fn on_ask(&mut self, cx: &mut Cx, peer: PeerId, nonce: [u8; 16]) {
+        if nonce == VOTE_NONCE && !cx.members.follows_clock() {
+            self.voted_in.insert(peer, cx.members.slot());
+        }
+        self.answer(cx, peer, nonce);
+    }
+
+    /// Votes once more in a new slot, since the asker may have been told of it first.
+    pub fn on_chain(&mut self, cx: &mut Cx) {
+        let passed = self.voted_in.extract_if(.., |_, slot| *slot != cx.members.slot());
+        for (peer, _) in Vec::from_iter(passed) {
+            if cx.linked.contains(&peer) {
+                self.answer(cx, peer, VOTE_NONCE);
+            }
+        }
+    }
+
+    fn answer(&self, cx: &mut Cx, peer: PeerId, nonce: [u8; 16]) {
+        // Before its restart, this node may have given a twin later slots than the one that it guesses.
+        let is_too_early = nonce == VOTE_NONCE && is_guessed(cx.members);
+        if let Some(subject) = cx.members.key_of(peer).filter(|_| !is_too_early) {
+            let testimony = self.testify(cx, subject, nonce);
+            let answer = match self.recent_gap(cx) {
+                Some(missed) => Signing::GapAnswer { testimony, missed },
+                None => Signing::Answer { testimony },
+            };
+            cx.send(peer, answer);
         }
     }
 
     /// Answers a relay's question about another key.
     pub fn on_ask_for(&self, cx: &mut Cx, relay: PeerId, subject: PublicKey, nonce: [u8; 16]) {
         let (testimony, key) = (self.testify(cx, subject, nonce), &cx.config.key);
-        let signature = key.sign(&testimony.statement(&cx.config.chain));
-        cx.send(relay, Signing::SignedAnswer { witness: key.public(), testimony, signature });
+        let (witness, missed) = (key.public(), self.recent_gap(cx));
+        let signature = key.sign(&testimony.statement_with(&cx.config.chain, missed));
+        let answer = match missed {
+            Some(missed) => Signing::SignedGapAnswer { witness, testimony, missed, signature },
+            None => Signing::SignedAnswer { witness, testimony, signature },
+        };
+        cx.send(relay, answer);
     }
 
     fn testify(&self, cx: &Cx, subject: PublicKey, nonce: [u8; 16]) -> Testimony {
@@ -91,15 +126,44 @@ impl Witness {
         }
     }
 
-    /// True if the records have every header that this key has seen, of the slots that an asker can sign now. An
-    /// answer counts only at an asker that is behind by the leeway at most, and its block may be as late again.
+    /// True if the records have every header that this key has seen, of the slots after those that were `missed`.
     fn is_complete(&self, cx: &Cx) -> bool {
-        let members = cx.members;
-        let oldest = members.calendar().before(members.slot(), 2 * members.leeway() - 1);
         !self.has_unread_records
             && !self.has_unread_custody
             && self.replaced_at.is_none_or(|at| cx.now < at)
-            && self.missed < Some(oldest)
+    }
+
+    /// The last slot that was missed, if an asker can still sign it. An answer counts only at an asker that is
+    /// behind by the leeway at most, and its block may be as late again.
+    fn recent_gap(&self, cx: &Cx) -> Option<Slot> {
+        let members = cx.members;
+        let oldest = members.calendar().before(members.slot(), 2 * members.leeway() - 1);
+        self.missed.filter(|&missed| missed >= oldest)
+    }
+
+    /// Cuts back a gap that ends over a retention ahead, and so in a false slot, if peers support the current one.
+    pub fn correct_gap(&mut self, cx: &mut Cx, is_supported: impl FnOnce() -> bool) {
+        let members = cx.members;
+        let last = *members.live_slots().end();
+        if self.missed.is_some_and(|missed| members.calendar().oldest(missed) > last)
+            && !is_guessed(members)
+            && is_supported()
+        {
+            self.set_missed(cx, last);
+        }
+    }
+
+    fn set_missed(&mut self, cx: &mut Cx, last: Slot) {
+        self.missed = Some(last);
+        cx.outputs.push_back(crate::Output::Missed(last));
+    }
+
+    /// Takes the end of a gap from the disk.
+    pub fn on_missed(&mut self, slot: Slot) {
+        match slot {
+            OPEN_GAP => self.on_replaceable(Time::ZERO),
+            _ => self.missed = self.missed.max(Some(slot)),
+        }
     }
 
     /// A twin may be the witness from this time on.
@@ -111,8 +175,7 @@ impl Witness {
     pub fn on_active(&mut self, cx: &mut Cx, start: Slot) {
         if self.replaced_at.take().is_some_and(|at| at <= cx.now) {
             let last = *cx.members.calendar().live(start.max(cx.members.slot())).end();
-            self.missed = self.missed.max(Some(last));
-            cx.outputs.push_back(crate::Output::Missed(last));
+            self.set_missed(cx, last.max(self.missed.unwrap_or(0)));
         }
         // A later slot was read from a wrong clock.
         if cx.members.follows_clock() && !cx.members.is_out_of_step() {

@@ -114,10 +114,10 @@ impl Witness {
         locked(&self.state).is_due = true;
     }
 
-    /// The protocol's spans may lack headers up to this slot.
+    /// The protocol's spans may lack headers up to this slot. It can lower only a slot that it has been given.
     pub fn set_missed(&self, slot: Slot) {
         let mut state = locked(&self.state);
-        state.missed = state.missed.max(Some(slot));
+        state.missed = state.missed.filter(|_| state.is_news).max(Some(slot));
     }
 
     /// Headers up to this slot are about to be deleted, although a flush has failed. If the gap cannot be

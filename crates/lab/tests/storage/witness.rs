@@ -90,7 +90,7 @@ fn a_full_disk_that_deletes_headers_before_their_traces_are_written_remembers_th
 #[test]
 fn the_last_gap_that_the_protocol_names_outlasts_restarts() {
     let disk = MemoryDisk::default();
-    for (slot, before) in [(7, None), (30, Some(7)), (9, Some(30)), (9, Some(30))] {
+    for (slot, before) in [(7, None), (30, Some(7)), (9, Some(30)), (9, Some(9))] {
         let store = open(&disk);
         assert_eq!(store.heard().missed, before);
         store.note_missed(slot);

@@ -11,7 +11,10 @@
 //! - With fewer, the node waits for a few seconds, and then refuses those slots too. It signs later ones only
 //!   if most of its [voters](Voters) have answered, since a twin may have the rest.
 //! - A set's only validator needs no answer.
+//!
+//! A witness with a [gap](Gap) counts once the chain has passed it. Until then it shows only how far the chain has come.
 
+mod gap;
 mod questions;
 
 use std::collections::BTreeMap;
@@ -24,9 +27,10 @@ use swell_types::seam::{Command, Links};
 use swell_types::wire::signing::{Continuity, MAX_SPANS, Testimony};
 use swell_types::{Epoch, IndexSet, Membership, PeerId, Slot, Time};
 
+use self::gap::Gap;
 use self::questions::Questions;
 use crate::Cx;
-use crate::slots::{coming_turns, could_sign};
+use crate::slots::{coming_turns, could_sign, is_guessed};
 use crate::voters::Voters;
 
 /// A block with no certificate may be known to few, and links come up one by one. So even a quorum waits
@@ -67,6 +71,10 @@ pub(crate) struct Inquiry {
     /// A twin may be active and only between two dials, as when peers have restarted. So answers are put off
     /// until one witness has this much.
     pub needs: Continuity,
+    /// The last slot that a witness may have missed on whose answer a verdict rests.
+    missed: Option<Slot>,
+    /// From this slot on, gaps hide nothing: see [`Self::follow`].
+    knows_from: Option<Slot>,
     /// The last [`Command::Evidence`].
     reported: Option<(usize, bool)>,
 }
@@ -77,6 +85,7 @@ struct Answer {
     slots: [Slot; 2],
     first_at: Time,
     is_complete: bool,
+    gap: Option<Gap>,
     has_seen_blocks: bool,
     continuity: Continuity,
     spans: Vec<RangeInclusive<Slot>>,
@@ -104,8 +113,22 @@ enum Verdict {
 }
 
 impl Answer {
-    /// True if the answer counts towards a quorum. A witness that is far ahead suggests that this node's slot is wrong.
+    /// True if the answer counts towards a quorum.
     fn counts(&self, members: &Membership) -> bool {
+        self.is_sound(members) && self.open_gap(members).is_none()
+    }
+
+    /// The witness's gap, unless the chain is known to have passed it.
+    fn open_gap(&self, members: &Membership) -> Option<Gap> {
+        self.gap.filter(|_| self.is_in_gap(members.slot()) || is_guessed(members))
+    }
+
+    fn is_in_gap(&self, slot: Slot) -> bool {
+        self.gap.is_some_and(|gap| slot <= gap.last)
+    }
+
+    /// A witness that is far ahead suggests that this node's slot is wrong.
+    fn is_sound(&self, members: &Membership) -> bool {
         self.is_complete && self.slots[1] <= *members.live_slots().end()
     }
 }
@@ -138,14 +161,34 @@ impl Inquiry {
             is_over: is_alone,
             follows_short_pause: false,
             needs: Continuity::None,
+            missed: None,
+            knows_from: None,
             reported: None,
         }
+    }
+
+    /// Takes over from the `last` inquiry of a process that needs votes. That inquiry has shown what earlier
+    /// processes signed, and the votes keep a twin's slots apart. So no witness has missed a signature that matters.
+    pub fn follow(&mut self, last: &Self, members: &Membership) {
+        let is_clear = last.has_answers() && last.clears(members.slot(), members);
+        self.knows_from = last.knows_from.or(is_clear.then_some(members.slot()));
+    }
+
+    /// True if two thirds of the stake, this node's included, are not far ahead of its slot.
+    pub fn supports_slot(&self, seed: &[u8; 32], members: &Membership) -> bool {
+        let near = self.witnesses(|it| it.slots[1] <= *members.live_slots().end());
+        let near = near.chain(members.me()).map(|peer| peer.0).collect();
+        let quorum = Quorum::new(seed, members.current_epoch(), members.me());
+        self.has_answers()
+            && (quorum.weight(&near).is_quorum()
+                || quorum.is_sample_carried(|it| near.contains(it.0)))
     }
 
     /// True if the evidence shows that this key has not signed `slot`.
     pub fn clears(&self, slot: Slot, members: &Membership) -> bool {
         let Some(epoch) = members.epoch_of(slot) else { return false };
         match (self.sets.get(&epoch.first_slot()), self.wait) {
+            _ if Some(slot) <= self.missed => false,
             (Some(Verdict::Complete), _) => !self.is_shown_credibly(slot, epoch, members),
             (Some(Verdict::Sampled(_)), _) => {
                 self.start.is_some_and(|start| !could_sign(start, slot, members))
@@ -169,7 +212,9 @@ impl Inquiry {
             match ends.min() {
                 Some(end) if members.calendar().oldest(end) <= slot => return true,
                 Some(_) => *showing.get_or_insert(0) += u128::from(epoch.stake(peer)),
-                None if answer.is_complete => denying += u128::from(epoch.stake(peer)),
+                None if answer.is_complete && !answer.is_in_gap(slot) => {
+                    denying += u128::from(epoch.stake(peer))
+                }
                 None => {}
             }
         }
@@ -254,7 +299,14 @@ impl Inquiry {
     }
 
     /// Takes an answer whose headers have been checked. A [review](Self::review) must follow.
-    pub fn on_answer(&mut self, now: Time, peer: PeerId, said: &Testimony) {
+    pub fn on_answer(
+        &mut self,
+        now: Time,
+        members: &Membership,
+        peer: PeerId,
+        said: &Testimony,
+        missed: Option<Slot>,
+    ) {
         if said.continuity < self.needs {
             return;
         }
@@ -272,6 +324,9 @@ impl Inquiry {
         let earlier = self.answers.remove(&peer);
         let slots = [earlier.as_ref().map_or(slot, |it| it.slots[0]), slot];
         let first_at = earlier.as_ref().map_or(now, |it| it.first_at);
+        let missed = self.knows_from.map_or(missed, |from| missed.min(from.checked_sub(1)));
+        let gap = missed
+            .map(|last| Gap::new(last, slot, earlier.as_ref().and_then(|it| it.gap), members));
         // The witness may have lost its disk since its earlier answer.
         for span in earlier.into_iter().flat_map(|it| it.spans) {
             if spans.len() < 4 * MAX_SPANS && !spans.contains(&span) {
@@ -280,7 +335,7 @@ impl Inquiry {
         }
         self.answers.insert(
             peer,
-            Answer { slots, first_at, is_complete, has_seen_blocks, continuity, spans },
+            Answer { slots, first_at, is_complete, gap, has_seen_blocks, continuity, spans },
         );
     }
 
@@ -356,6 +411,7 @@ impl Inquiry {
             || self.answers.len() >= most_others(members).min(ANY_ANSWERS);
         let current = members.current_epoch();
         let awaited = Vec::from_iter(self.sets.values().filter_map(Verdict::awaited).cloned());
+        self.update_missed(members);
         for quorum in &self.wanted {
             let first_slot = quorum.epoch().first_slot();
             if matches!(self.sets.get(&first_slot), Some(Verdict::Sampled(_)))
@@ -378,7 +434,7 @@ impl Inquiry {
         }
         self.is_over |= self.wait != Wait::Running
             || self.sets.get(&current.first_slot()).is_some_and(|it| it.awaited().is_none());
-        self.update_start(cx.now, members);
+        self.update_start(members);
         self.update_wanted(cx, turn);
 
         let (answers, is_complete) = (self.answers.len(), has_heard_enough);
@@ -401,11 +457,22 @@ impl Inquiry {
             }
     }
 
-    fn update_start(&mut self, now: Time, members: &Membership) {
-        let is_told = members.follows_clock() || members.time_into_slot(now).is_some();
+    fn update_missed(&mut self, members: &Membership) {
+        if !self.wanted.is_empty() || self.sets.values().any(|it| it.awaited().is_some()) {
+            let gaps =
+                self.answers.values().filter(|it| it.counts(members)).filter_map(|it| it.gap);
+            self.missed = self.missed.max(gaps.map(|gap| gap.last).max());
+        }
+        // A later slot was read from a wrong clock.
+        if members.follows_clock() {
+            self.missed = self.missed.min(Some(*members.live_slots().end()));
+        }
+    }
+
+    fn update_start(&mut self, members: &Membership) {
         self.start = match self.start {
             Some(start) if members.follows_clock() => Some(start.min(members.slot())),
-            None if self.is_over && is_told => Some(self.latest_start(members)),
+            None if self.is_over && !is_guessed(members) => Some(self.latest_start(members)),
             start => start,
         };
     }
@@ -469,14 +536,25 @@ impl Inquiry {
             || has_seen_blocks
             || self.informed() > 0
             || (quorum::is_large(epoch) && self.answers.len() >= ANY_ANSWERS);
-        // Witnesses that cannot read their disks may have certified any slot.
-        let unread = self.witnesses(|it| !it.is_complete).map(|peer| peer.0).collect();
-        let is_hidden = quorum.includes_honest(&unread)
-            && !(has_signed && quorum.weight(&self.heard(members)).includes_honest());
-        let witnesses = (self.answers.iter())
-            .filter(|(peer, it)| epoch.validator(**peer).is_some() && it.counts(members));
-        match witnesses.map(|(_, answer)| answer.slots[0]).min() {
-            Some(slot) if knows_start && !is_hidden && self.outweighs_twin(&quorum, members) => {
+        // The earliest slot of the witnesses that `slot_of` accepts. Those that cannot read their disks, or
+        // have a gap that it does not accept, may have certified any slot.
+        let earliest = |slot_of: &dyn Fn(&Answer) -> Option<Slot>| {
+            let unread = self.witnesses(|it| !it.is_complete || slot_of(it).is_none());
+            let is_hidden = quorum.includes_honest(&unread.map(|peer| peer.0).collect())
+                && !(has_signed && quorum.weight(&self.heard(members)).includes_honest());
+            let witnesses = (self.answers.iter())
+                .filter(|(peer, it)| epoch.validator(**peer).is_some() && it.is_sound(members));
+            witnesses.filter_map(|(_, it)| slot_of(it)).min().filter(|_| !is_hidden)
+        };
+        let open_gap = |it: &Answer| it.open_gap(members);
+        let slot = earliest(&|it| open_gap(it).is_none().then_some(it.slots[0])).or_else(|| {
+            // A gap may last until a block is signed. So only what could be signed before its end is refused.
+            let end = self.answers.values().filter_map(|it| open_gap(it)?.reached_in).min()?;
+            let slot = earliest(&|it| open_gap(it).map_or(Some(it.slots[0]), |gap| gap.reached_in));
+            Some(slot?.max(end))
+        });
+        match slot {
+            Some(slot) if knows_start && self.outweighs_twin(&quorum, members) => {
                 Verdict::Partial(quorum, slot)
             }
             _ => Verdict::Unknown(quorum),

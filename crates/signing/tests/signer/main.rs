@@ -1,6 +1,7 @@
 //! Signers that exchange their messages in memory, in virtual time. Node 0 is the one under test.
 
 mod evidence;
+mod gaps;
 mod limits;
 mod model;
 mod starts;

@@ -6,7 +6,7 @@ use super::twins::{hear, introduce};
 use super::*;
 
 /// Node 0 is active and has met its spare. Both have been running for a while.
-fn pair(size: usize, public: usize, follows_clock: bool) -> (Net, Node) {
+pub fn pair(size: usize, public: usize, follows_clock: bool) -> (Net, Node) {
     let mut net = Net { reachable: |_| true, ..Net::with(size, public, follows_clock) };
     net.begin(10);
     net.link(0, 1..size.min(40));
@@ -18,7 +18,7 @@ fn pair(size: usize, public: usize, follows_clock: bool) -> (Net, Node) {
 }
 
 /// The spare gets the links to these peers. Gives the process that it has replaced.
-fn take_over(net: &mut Net, spare: Node, peers: impl IntoIterator<Item = usize>) -> Node {
+pub fn take_over(net: &mut Net, spare: Node, peers: impl IntoIterator<Item = usize>) -> Node {
     let first = net.nodes[0].clone();
     net.wipe(0);
     (net.nodes[0], net.reachable) = (spare, |_| false);

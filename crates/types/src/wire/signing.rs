@@ -26,16 +26,29 @@ wire_enum! {
         3 => AskFor { nonce: [u8; 16], subject: PublicKey },
         /// The answer to `AskFor`, which the relay passes on unchanged.
         4 => SignedAnswer { witness: PublicKey, testimony: Testimony, signature: Signature },
+        /// An `Answer` whose witness may lack headers of the slot `missed`, and of earlier ones.
+        5 => GapAnswer { testimony: Testimony, missed: Slot },
+        /// A `SignedAnswer` of such a witness.
+        6 => SignedGapAnswer { witness: PublicKey, testimony: Testimony, missed: Slot, signature: Signature },
     }
 }
 
 impl Signing {
+    /// The last slot of which an answer's witness may have missed a header.
+    pub fn missed(&self) -> Option<Slot> {
+        match self {
+            Self::GapAnswer { missed, .. } | Self::SignedGapAnswer { missed, .. } => Some(*missed),
+            _ => None,
+        }
+    }
+
     /// Roughly the packets or signature checks that the message can cost its receiver.
     ///
     /// Answers are checked only if they were asked for, and a relay has a rate limit of its own.
     pub fn price(&self) -> usize {
         match self {
             Self::Ask { .. } | Self::Answer { .. } | Self::SignedAnswer { .. } => 1,
+            Self::GapAnswer { .. } | Self::SignedGapAnswer { .. } => 1,
             Self::AskFor { .. } => 2,
             Self::Relay { .. } => 4,
         }
@@ -112,6 +125,14 @@ impl Testimony {
     /// The bytes that the witness signs for a relay.
     pub fn statement(&self, chain: &ChainId) -> Vec<u8> {
         statement(b"swell testimony", chain, self)
+    }
+
+    /// Those bytes, for a witness that may have `missed` headers up to a slot.
+    pub fn statement_with(&self, chain: &ChainId, missed: Option<Slot>) -> Vec<u8> {
+        match missed {
+            Some(missed) => statement(b"swell gap testimony", chain, &(self.clone(), missed)),
+            None => self.statement(chain),
+        }
     }
 }
 

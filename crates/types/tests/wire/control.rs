@@ -94,6 +94,14 @@ fn signings(header: Header) -> Vec<(&'static str, Control)> {
         ("Signing::Answer", Signing::Answer { testimony: testimony.clone() }),
         ("Signing::Relay", Signing::Relay { nonce, witnesses: List(vec![key]) }),
         ("Signing::AskFor", Signing::AskFor { nonce, subject: key }),
-        ("Signing::SignedAnswer", Signing::SignedAnswer { witness: key, testimony, signature }),
+        (
+            "Signing::SignedAnswer",
+            Signing::SignedAnswer { witness: key, testimony: testimony.clone(), signature },
+        ),
+        ("Signing::GapAnswer", Signing::GapAnswer { testimony: testimony.clone(), missed: 300 }),
+        (
+            "Signing::SignedGapAnswer",
+            Signing::SignedGapAnswer { witness: key, testimony, missed: 300, signature },
+        ),
     ])
 }
