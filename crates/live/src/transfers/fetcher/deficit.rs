@@ -46,6 +46,7 @@ pub(super) struct Deficit {
     /// The chunks that all lanes together send unasked.
     quota: f64,
     lanes: Vec<Account>,
+    started_at: Time,
     /// When the block's header came, or earlier blocks last filled the link.
     unblocked_at: Time,
     /// Since when the block has flowed with no earlier one in its way, and when half of it was in.
@@ -83,6 +84,7 @@ impl Deficit {
             tuning,
             quota,
             lanes,
+            started_at: now,
             unblocked_at: now,
             flowing_since: None,
             half_at: None,
@@ -151,7 +153,9 @@ impl Deficit {
         let (now, lanes) = (cx.now, 0..self.lanes.len());
         let patience = SILENCE + self.lag;
         let delivered = lanes.clone().filter(|&it| self.has_delivered(it, view));
-        if now - self.unblocked_at <= patience || delivered.count() < WITNESS_LANES {
+        // In a backlog a block is queued again and again. That does not excuse one who sends nothing of any block.
+        let since = if self.lag.is_zero() { self.unblocked_at } else { self.started_at };
+        if now - since <= patience || delivered.count() < WITNESS_LANES {
             return;
         }
         let due = lanes.filter(|&it| now - monitor.answer_due_at(it, view) > patience);
