@@ -173,6 +173,11 @@ impl Links {
         self.get(peer).is_some_and(|link| link.silent_since().is_none())
     }
 
+    /// True if the peer's present connection began after this time.
+    pub fn is_newer(&self, peer: PeerId, than: Time) -> bool {
+        self.sessions.get(&peer).is_some_and(|session| session.began_at > than)
+    }
+
     /// Whether the peer is connected, and has not missed a probe.
     pub fn answers(&self, peer: PeerId) -> bool {
         self.get(peer).is_some_and(|link| link.unanswered_probes() < 2)

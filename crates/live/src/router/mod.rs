@@ -274,7 +274,7 @@ impl Live {
         self.peers.links.on_connected(cx.now, peer, packet_bytes);
         let is_active = |epoch| self.peers.members.is_active(epoch);
         self.overlays.report_to(cx, peer, is_active, &self.peers.for_overlay());
-        self.transfers.on_link_up(cx, peer);
+        self.transfers.on_link_up(cx, peer, env!(self));
         self.peers.capacity.on_link_up(cx, peer);
         cx.report(Report::LinkUp(peer));
         self.ahead.awaited_from(peer).into_iter().for_each(|blob| self.ask_to_confirm(peer, blob));

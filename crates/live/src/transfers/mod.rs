@@ -352,9 +352,9 @@ impl Transfers {
 
 /// What other parts and the driver report.
 impl Transfers {
-    pub fn on_link_up(&mut self, cx: &mut Cx, peer: PeerId) {
+    pub fn on_link_up(&mut self, cx: &mut Cx, peer: PeerId, env: &Env) {
         for transfer in self.memory.iter_mut() {
-            transfer.on_link_up(cx, peer);
+            transfer.on_link_up(cx, peer, env);
         }
     }
 

@@ -36,6 +36,9 @@ const PRESSED_AFTER: Duration = Duration::from_millis(1500);
 const LAST_PART: u32 = 7;
 /// Doubt counts for this share then. A near entry soon has many seeds that are only on their way.
 const LAST_DOUBT: f64 = 0.125;
+/// Nor has such a block time for an entry that connected during it, or this shortly before. That may have just
+/// started, and not yet reach its lane.
+const JOINING: Duration = Duration::from_secs(1);
 /// Where uplink is scarcer than this, near entries have no room for more than their share of those seeds.
 const MAX_SCARCITY: f64 = 0.5;
 
@@ -43,7 +46,7 @@ const MAX_SCARCITY: f64 = 0.5;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Tier {
     Good,
-    /// It may be dead.
+    /// It may be dead, or not yet linked to its lane.
     Doubtful,
     /// It has failed this node lately, or is outside the core and cannot reach all of its lane.
     Poor,
@@ -375,12 +378,13 @@ impl Seeder {
             let waited = link.unacknowledged_since().map_or(Duration::MAX, |since| now - since);
             !self.is_short || link.rtt().is_none_or(|rtt| waited > rtt + REPORT_TIME)
         };
+        let is_too_new = self.is_block
+            && now - self.started_at > PRESSED_AFTER
+            && peers.links.is_newer(peer, self.started_at.before(JOINING));
         if peers.scores.is_avoided(now, peer) || !contacts.is_core(peer) {
             Tier::Poor
-        } else if peers
-            .links
-            .get(peer)
-            .is_some_and(|it| it.unanswered_probes() > 0 && is_overdue(it))
+        } else if is_too_new
+            || peers.links.get(peer).is_some_and(|it| it.unanswered_probes() > 0 && is_overdue(it))
         {
             Tier::Doubtful
         } else {

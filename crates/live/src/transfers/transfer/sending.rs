@@ -10,7 +10,7 @@ use super::{Live, State, Transfer};
 use crate::cx::Cx;
 use crate::transfers::env::Env;
 use crate::transfers::feeds::{Pick, Quotas};
-use crate::transfers::scheduler::{Priority, Rank};
+use crate::transfers::scheduler::{DEADLINE, Priority, Rank, pace, time_at};
 use crate::wire::{Hop, Message, Piece, PieceId};
 use crate::{Dropped, IndexSet, PeerId, Purpose, Time};
 
@@ -45,9 +45,18 @@ impl Transfer {
         }
     }
 
-    pub fn on_link_up(&mut self, cx: &mut Cx, peer: PeerId) {
+    /// A lane-mate that comes late is copied the seeds, unless the block is past its deadline and would run into
+    /// the next one. Copies go before all relays, so they would hold that up. The mate then asks for what it lacks.
+    /// Where blocks are too long for the deadline, or slots are shorter, they overlap anyway.
+    pub fn on_link_up(&mut self, cx: &mut Cx, peer: PeerId, env: &Env) {
         let is_mate = |live: &Live| live.epoch.lanes().lane_of(peer) == Some(live.my_lane);
-        if self.feeds.has_seeds() && self.live.as_ref().is_some_and(is_mate) {
+        let (age, takes) = (self.age(cx.now), time_at(self, pace(env)));
+        let is_in_the_way = age > DEADLINE
+            && self.held.has_verdict()
+            && self.label.is_block()
+            && takes <= DEADLINE
+            && (DEADLINE..age + takes).contains(&env.peers.members.slot_duration());
+        if self.feeds.has_seeds() && !is_in_the_way && self.live.as_ref().is_some_and(is_mate) {
             self.open_copy(cx, peer);
         }
     }

@@ -87,14 +87,14 @@ fn only_a_seed_of_this_nodes_lane_from_the_proposer_is_copied_to_its_mates() {
     rig.give(rig.stranger, &block, first(&own, 2), Hop::Seed);
     rig.give(PROPOSER, &block, first(&own, 3), Hop::Relay);
     rig.give(PROPOSER, &block, set(0..8).difference(&own), Hop::Seed);
-    assert!(rig.call(|transfers, cx, _| transfers.on_link_up(cx, mates[1])).is_empty());
+    assert!(rig.call(|transfers, cx, env| transfers.on_link_up(cx, mates[1], env)).is_empty());
     assert_eq!(rig.drain(COPY), []);
 
     assert_eq!(announced(&rig.give(PROPOSER, &block, first(&own, 1), Hop::Seed)), mates[1..]);
     assert_eq!(rig.drain(COPY).len(), 2 * (mates.len() - 1));
     rig.world.link([mates[0]]);
     for peer in [mates[0], rig.stranger] {
-        rig.call(|transfers, cx, _| transfers.on_link_up(cx, peer));
+        rig.call(|transfers, cx, env| transfers.on_link_up(cx, peer, env));
     }
     assert_eq!(rig.drain(COPY), going_to(mates[0], &first(&own, 1)), "it was late");
 }
