@@ -5,7 +5,8 @@
 //! peers still owed it. Otherwise nodes would renew each other's copies for ever.
 //!
 //! Where the listers may all be liars and the node can hear no more, it keeps the block in a bounded room. It accepts
-//! the header only if that is scheduled. Otherwise it does not give, list or sign for it.
+//! the header only if that is scheduled. Otherwise it does not give it or sign for it, and lists it as unvouched.
+//! Such a listing helps a peer to keep the block, and never to accept the header.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +14,7 @@ use std::time::Duration;
 use swell_codec::Root;
 use swell_types::quorum::{self, Weight};
 use swell_types::seam::Command;
-use swell_types::{Claim, ClaimKey, Dropped, Epoch, Header, PeerId, Slot};
+use swell_types::{Claim, ClaimKey, Dropped, Epoch, Header, IndexSet, PeerId, Slot};
 
 use super::Keeper;
 use super::headers::claim_room;
@@ -138,7 +139,7 @@ impl Keeper {
             Support::Likely | Support::ReliedOn => {
                 // A proposer's own word adds no root to its slot.
                 let is_seconded = || {
-                    candidate.listers().any(|it| {
+                    candidate.vouchers().any(|it| {
                         cx.is_follower() || cx.members.key_of(it) != Some(header.proposer)
                     })
                 };
@@ -194,7 +195,7 @@ impl Keeper {
         let is_too_large =
             candidate.header.commitment.layout().block_bytes() > cx.config.max_block_bytes;
         let is_due = block.slot < *members.live_slots().start()
-            || (is_too_large && !candidate.listers.is_empty());
+            || (is_too_large && !candidate.vouchers.is_empty());
         let is_unjudged = is_due
             && members.schedule_of(block.slot).is_some()
             && members.has_slot(block.slot, &block.proposer).is_none_or(|has| has && is_too_large)
@@ -202,7 +203,7 @@ impl Keeper {
             && self.ledger.get(block.root).and_then(|entry| entry.accepted(block)).is_none();
         let lacks_it = |peer: PeerId| {
             self.repairing.blocks.completed().contains_key(&peer)
-                && !candidate.listers.contains(peer.0)
+                && !candidate.vouchers.contains(peer.0)
         };
         let is_denied = || match () {
             // One honest upstream is enough, and it may be the one that lists the header.
@@ -213,7 +214,7 @@ impl Keeper {
             }
             _ => cx.reaches_quorum(cx.quorum.epoch(), lacks_it),
         };
-        is_unjudged && !(is_closed && (candidate.listers.is_empty() || is_denied()))
+        is_unjudged && !(is_closed && (candidate.vouchers.is_empty() || is_denied()))
     }
 
     /// Accepts the header of a copy that has rested on too few peers' word, if there is one.
@@ -252,26 +253,29 @@ impl Keeper {
         }
         if cx.is_follower() {
             // At the start, a liar may only have linked first.
-            let are_all = candidate.listers.len() as usize == cx.config.upstreams.len()
+            let are_all = candidate.vouchers.len() as usize == cx.config.upstreams.len()
                 || (!self.may_lack_blocks()
-                    && cx.live_peers().all(|it| candidate.listers.contains(it.0)));
+                    && cx.live_peers().all(|it| candidate.vouchers.contains(it.0)));
             return if are_all { Support::ReliedOn } else { Support::Likely };
         }
         let quorum = cx.quorum;
         let epochs =
             || std::iter::once(quorum.epoch()).chain(cx.members.epoch_of(candidate.header.slot));
-        let includes_honest = |me: Option<PeerId>| {
-            epochs().any(|epoch| Weight::of(epoch, candidate.listers().chain(me)).includes_honest())
+        let includes_honest = |peers: &IndexSet, me: Option<PeerId>| {
+            epochs().any(|it| Weight::of(it, peers.iter().map(PeerId).chain(me)).includes_honest())
         };
-        let of_others = quorum.weight(&candidate.listers).without(quorum.epoch(), cx.members.me());
+        let of_others = quorum.weight(&candidate.vouchers).without(quorum.epoch(), cx.members.me());
         let by_count =
-            Weight::by_count(candidate.listers().count(), cx.members.count_others(quorum.epoch()));
-        if includes_honest(None) || quorum.is_sample_carried(|it| candidate.listers.contains(it.0))
+            Weight::by_count(candidate.vouchers().count(), cx.members.count_others(quorum.epoch()));
+        if includes_honest(&candidate.vouchers, None)
+            || quorum.is_sample_carried(|it| candidate.vouchers.contains(it.0))
         {
             Support::IncludesHonest
         } else if of_others.is_supermajority() && by_count.is_supermajority() {
             Support::ReliedOn
-        } else if includes_honest(cx.members.me()) {
+        } else if includes_honest(&candidate.listers, cx.members.me())
+            || quorum.is_sample_carried(|it| candidate.listers.contains(it.0))
+        {
             Support::Likely
         } else {
             Support::TooLittle

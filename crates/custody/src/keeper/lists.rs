@@ -20,6 +20,10 @@ use crate::ledger::{Blocks, Digests};
 use crate::repair::Lister;
 use crate::{links, pins};
 
+/// Added to a listed block's time if the lister has not accepted its header. Otherwise a copy that rests on a liar's
+/// word would add honest stake to that word.
+const UNVOUCHED: u64 = 1 << 48;
+
 fn is_outside_a_set(cx: &Cx) -> bool {
     let mut begun = cx.members.epochs().iter().filter(|it| it.first_slot() <= cx.frontier());
     !cx.is_follower() && begun.any(|epoch| epoch.find(&cx.members.key()).is_none())
@@ -89,10 +93,13 @@ impl Keeper {
         }
     }
 
-    /// A block's header, and the milliseconds for which it is still owed.
+    /// A block's header, and the milliseconds for which it is still owed, with any [`UNVOUCHED`].
     fn item(&self, cx: &Cx, block: BlockId) -> Option<(Header, u64)> {
-        let lease = self.ledger.get(block.root)?.leases_of(block).max_by_key(|it| it.owed_until)?;
-        Some((*lease.claim.signed()?, lease.term(cx.now).left_ms))
+        let entry = self.ledger.get(block.root)?;
+        let vouches = entry.leases_of(block).any(|it| it.claim.header().is_some());
+        let mark = if vouches { 0 } else { UNVOUCHED };
+        let lease = entry.leases_of(block).max_by_key(|it| it.owed_until)?;
+        Some((*lease.claim.signed()?, lease.term(cx.now).left_ms.min(UNVOUCHED - 1) + mark))
     }
 
     pub(super) fn on_page(
@@ -159,11 +166,13 @@ impl Keeper {
             let Some(checked) = known.or_else(|| Checked::header(header, &cx.config.chain)) else {
                 return cx.command(Command::Ban(peer, Offence::BadHeader));
             };
+            let vouches = left_ms / UNVOUCHED != 1;
+            let left_ms = if vouches { left_ms } else { left_ms - UNVOUCHED };
             let left = Duration::from_millis(left_ms).min(self.ledger.retention.promised());
             self.candidates.add(
                 cx.now,
                 checked,
-                Some(Lister { peer, until: cx.now + left, set_from }),
+                Some(Lister { peer, vouches, until: cx.now + left, set_from }),
             );
             if known.is_none() {
                 self.repairing.blocks.on_signature_checked();

@@ -7,10 +7,20 @@ use super::{Digests, Ledger};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Blocks {
-    /// The blocks that are owed under an accepted header, and of which this node has chunks.
+    /// The blocks that are owed under any signed header, and of which this node has chunks.
     Served,
     /// The blocks that are owed under an accepted header, but for those whose holders this node wants to hear of again.
     Known,
+}
+
+impl Blocks {
+    const ALL: [Self; 2] = [Self::Served, Self::Known];
+
+    /// The header under which a claim is in this list. A copy is served even if its header is not accepted, since it
+    /// may be the last. That header is not known, so that the node goes on hearing who vouches for it.
+    fn header(self, claim: &Claim) -> Option<&Header> {
+        if self == Self::Served { claim.signed() } else { claim.header() }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -44,12 +54,12 @@ impl Ledger {
         let Some(entry) = self.entries.get_mut(&root) else { return };
         let (now, retention) = (self.swept_at, &self.retention);
         if let Some(block) = claim.signed().map(Header::id) {
-            // Listing a header on a liar's word would add honest stake to that word.
-            let is_owed = entry
-                .leases_of(block)
-                .any(|it| it.claim.header().is_some() && it.is_owed(now, retention));
-            for (list, is_listed) in self.lists.blocks.iter_mut().zip(entry.is_listed) {
-                list.set(block, is_owed && is_listed);
+            for list in Blocks::ALL {
+                let is_owed = entry
+                    .leases_of(block)
+                    .any(|it| list.header(&it.claim).is_some() && it.is_owed(now, retention));
+                let is_listed = is_owed && entry.is_listed[list as usize];
+                self.lists.blocks[list as usize].set(block, is_listed);
             }
         } else {
             let slot = entry.pin_term(now, retention).map(|term| term.slot.unwrap_or(u64::MAX));
@@ -67,7 +77,8 @@ impl Ledger {
             let listed = self.entries().filter(|entry| entry.is_listed[number]);
             let owed =
                 listed.flat_map(|it| it.leases.values()).filter(|it| it.is_owed(now, retention));
-            let blocks = owed.filter_map(|lease| lease.claim.header()).map(Header::id);
+            let blocks =
+                owed.filter_map(|it| Blocks::ALL[number].header(&it.claim)).map(Header::id);
             assert!(list.items(0).eq(Digests::new(blocks.collect()).items(0)));
         }
         let pins = self.entries.iter().filter_map(|(&root, entry)| {

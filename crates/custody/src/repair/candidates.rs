@@ -32,6 +32,8 @@ pub struct Candidate {
     pub header: Checked<Header>,
     /// The numbers of the peers that list it.
     pub listers: IndexSet,
+    /// Those of them that have accepted the header.
+    pub vouchers: IndexSet,
     /// The latest end that a lister has given for its promise.
     pub owed_until: Time,
     /// The latest slot at which a lister's validator set for this header begins.
@@ -45,6 +47,8 @@ pub struct Candidate {
 #[derive(Clone, Copy, Debug)]
 pub struct Lister {
     pub peer: PeerId,
+    /// False if it only keeps the block, and has not accepted the header.
+    pub vouches: bool,
     /// The end of its promise.
     pub until: Time,
     /// The first slot of its validator set for the header.
@@ -59,6 +63,10 @@ enum Source {
 }
 
 impl Candidate {
+    pub fn vouchers(&self) -> impl Iterator<Item = PeerId> {
+        self.vouchers.iter().map(PeerId)
+    }
+
     pub fn listers(&self) -> impl Iterator<Item = PeerId> {
         self.listers.iter().map(PeerId)
     }
@@ -144,6 +152,7 @@ impl Candidates {
             let new = Candidate {
                 header,
                 listers,
+                vouchers: IndexSet::EMPTY,
                 owed_until: now,
                 set_from: 0,
                 mentioned_at: now,
@@ -154,6 +163,9 @@ impl Candidates {
         }
         if let Some((candidate, lister)) = self.all.get_mut(&key(&header)).zip(lister) {
             candidate.listers.insert(lister.peer.0);
+            if lister.vouches {
+                candidate.vouchers.insert(lister.peer.0);
+            }
             candidate.owed_until = candidate.owed_until.max(lister.until);
             candidate.set_from = candidate.set_from.max(lister.set_from);
             candidate.mentioned_at = now;

@@ -17,7 +17,7 @@ fn tell_all(net: &mut Net, slot: Slot) {
     (0..net.nodes.len()).for_each(|node| net.tell(node, slot));
 }
 
-fn restart_in(net: &mut Net, set: Epoch) {
+pub(super) fn restart_in(net: &mut Net, set: Epoch) {
     net.sets = vec![set.into()];
     (0..net.nodes.len()).for_each(|node| net.restart(node));
     net.run(5);
@@ -40,7 +40,7 @@ fn without_schedule(count: usize) -> Net {
 }
 
 /// Names node 0 for the current slot at these nodes, and has it publish to them.
-fn named_and_published(net: &mut Net, to: std::ops::Range<usize>) -> Root {
+pub(super) fn named_and_published(net: &mut Net, to: std::ops::Range<usize>) -> Root {
     let (slot, key) = (net.slot, net.config(0).key.public());
     for node in to.clone() {
         net.call(node, |custody, now, members| {

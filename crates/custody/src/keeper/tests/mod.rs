@@ -8,6 +8,7 @@ mod lists;
 mod model;
 mod pins;
 mod proposers;
+mod remains;
 mod rig;
 mod sets;
 mod terms;
