@@ -2,7 +2,8 @@
 //!
 //! A debt keeps the term that its root had when it was added, so later claims neither hide nor prolong it. It is
 //! *open* while too few of its confirmers count. A confirmation counts only if it signs this drain's nonce, and
-//! only while its signer stays linked, since a peer that has gone may have lost its disk.
+//! only while its signer stays linked, since a peer that has gone may have lost its disk. One that loses a block
+//! while it is linked takes its confirmation back.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,6 +19,9 @@ const OFFER_AGAIN: Duration = Duration::from_millis(500);
 const OFFER_AFTER_SHORTFALL: Duration = Duration::from_secs(5);
 /// So many debts are checked in each tick, in turn, for whether they have ended.
 const CHECKS_PER_TICK: usize = 2048;
+
+/// Confirming a block for this term takes back an earlier confirmation.
+pub const NO_TERM: Term = Term { slot: None, left_ms: 0 };
 
 pub type Nonce = [u8; 16];
 
@@ -167,6 +171,14 @@ impl Drain {
         self.confirmers.insert(peer.0);
         if debt.confirmers.insert(peer.0) && suffice(&debt.confirmers) {
             self.open.remove(&root);
+        }
+    }
+
+    /// A peer no longer has a block that it may have confirmed.
+    pub fn on_retracted(&mut self, root: Root, peer: PeerId, suffice: impl Fn(&IndexSet) -> bool) {
+        let Some(debt) = self.debts.get_mut(&root) else { return };
+        if debt.confirmers.remove(peer.0) && !suffice(&debt.confirmers) {
+            self.open.insert(root);
         }
     }
 

@@ -19,7 +19,7 @@ use super::repairing::Round;
 use super::{Keeper, validator_key};
 use crate::DiskJob;
 use crate::cx::{Cx, LINGER, PRICE_PER_TICK};
-use crate::drain::{Debt, Drain, Nonce};
+use crate::drain::{Debt, Drain, NO_TERM, Nonce};
 use crate::ledger::Entry;
 
 /// Blocks are first offered to just enough peers. More are asked each time this has passed: one, and one more for
@@ -280,6 +280,10 @@ impl Keeper {
             return cx.command(Command::Ban(peer, Offence::BadReceipt));
         }
         for &(root, kept) in blocks {
+            if kept == NO_TERM {
+                self.drain.on_retracted(root, peer, |peers| self.handover.suffice(cx, peers));
+                continue;
+            }
             let Some(owed) = self.drain.term(cx.now, root) else { continue };
             let last_slot = Some(last_slot_kept(cx, owed.slot.unwrap_or(0)));
             if kept.slot >= last_slot && kept.left_ms >= owed.left_ms {

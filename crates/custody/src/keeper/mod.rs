@@ -151,6 +151,7 @@ impl Keeper {
                 self.on_confirmer_gone(cx, *peer);
             }
             Report::Tick(_) => {
+                self.takeovers.retract(cx);
                 self.tick_expiry(cx);
                 self.tick_saving(cx);
                 self.tick_repair(cx);

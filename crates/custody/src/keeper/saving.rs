@@ -472,6 +472,7 @@ impl Keeper {
             return;
         }
         self.ledger.on_lost(root, chunks, keys);
+        self.takeovers.on_lost(root);
         self.review(cx, root);
         if !keys.is_empty() {
             // The whole directory may have gone, and the log of records with it.

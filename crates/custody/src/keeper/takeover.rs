@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use swell_codec::{Commitment, Root};
 use swell_types::wire::List;
-use swell_types::wire::repair::{Repair, confirmation};
+use swell_types::wire::repair::{ROOTS_PER_MESSAGE, Repair, confirmation};
 use swell_types::{Claim, ClaimKey, PeerId, PublicKey, Term, Time};
 
 use super::handover::{last_slot_kept, may_lack_set};
@@ -16,7 +16,7 @@ use super::saving::{AfterLook, Reader};
 use super::supplies::{is_admitted_for, least_weight, weight};
 use super::{Keeper, validator_key};
 use crate::cx::Cx;
-use crate::drain::Nonce;
+use crate::drain::{NO_TERM, Nonce};
 use crate::ledger::Lease;
 
 /// So many offers of one peer may wait for their reads, times the chain's scale. It repeats the others.
@@ -46,6 +46,8 @@ struct Drainer {
     waiting: VecDeque<Offer>,
     /// The roots that wait for a read, or are being read.
     pending: BTreeSet<Root>,
+    /// The roots of which the disk has lost something, until the peer has been told.
+    lost: BTreeSet<Root>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -62,12 +64,33 @@ impl Takeovers {
         self.drainers.remove(&peer);
     }
 
+    pub fn on_lost(&mut self, root: Root) {
+        self.drainers.values_mut().for_each(|it| _ = it.lost.insert(root));
+    }
+
+    /// Takes back the confirmations of lost blocks, as far as each link's budget allows.
+    pub fn retract(&mut self, cx: &mut Cx) {
+        for (&peer, drainer) in &mut self.drainers {
+            let Some(key) = validator_key(cx, peer) else { continue };
+            while !drainer.lost.is_empty() && cx.budget(peer) > 0 {
+                let roots = std::iter::from_fn(|| drainer.lost.pop_first());
+                let blocks = roots.take(ROOTS_PER_MESSAGE).map(|root| (root, NO_TERM)).collect();
+                cx.request(peer, signed(cx, key, drainer.nonce, blocks));
+            }
+        }
+    }
+
     fn next_offer(&mut self) -> Option<Offer> {
         let due = self.drainers.iter_mut().filter(|(_, it)| !it.waiting.is_empty());
         let (&peer, drainer) = due.min_by_key(|(peer, _)| Some(**peer) <= self.last_served)?;
         self.last_served = Some(peer);
         drainer.waiting.pop_front()
     }
+}
+
+fn signed(cx: &Cx, to: PublicKey, nonce: Nonce, blocks: Vec<(Root, Term)>) -> Repair {
+    let signature = cx.config.key.sign(&confirmation(&cx.config.chain, to, nonce, &blocks));
+    Repair::Confirm { nonce, blocks: List(blocks), signature }
 }
 
 /// True if the chain has not reached a term's slot, as far as this node knows.
@@ -253,9 +276,7 @@ impl Keeper {
             term.left_ms = term.left_ms.min(self.ledger.retention.promised().as_millis() as u64);
         }
         if !blocks.is_empty() {
-            let signature =
-                cx.config.key.sign(&confirmation(&cx.config.chain, key, nonce, &blocks));
-            cx.answer(peer, Repair::Confirm { nonce, blocks: List(blocks), signature });
+            cx.answer(peer, signed(cx, key, nonce, blocks));
         }
     }
 }

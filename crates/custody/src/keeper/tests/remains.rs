@@ -4,6 +4,7 @@ use swell_types::{Roster, Told};
 
 use super::expiry::{named_and_published, restart_in};
 use super::*;
+use crate::Input;
 
 #[test]
 fn replaced_disks_keep_a_block_whose_header_too_few_vouch_for() {
@@ -20,4 +21,22 @@ fn replaced_disks_keep_a_block_whose_header_too_few_vouch_for() {
         net.wait_until_ready(node);
         assert!(net.hold([node], root), "node {node}");
     }
+}
+
+#[test]
+fn a_debt_is_open_again_once_its_confirmers_disks_have_died() {
+    let mut net = Net::new(4, 0, by_default);
+    let roots = Vec::from_iter((0..30).map(|_| supplied(&mut net, [0])));
+    net.input(0, Input::Drain(true));
+    assert!(net.run_until(60, |net| net.keeper(0).is_safe_to_wipe()));
+    for node in 1..4 {
+        net.nodes[node].stalled_jobs = Some(Vec::new());
+        net.delete_directory(node);
+    }
+    net.run(1);
+    assert_eq!(net.keeper(0).to_hand_over().len(), roots.len());
+    assert!(!net.run_until(20, |net| net.keeper(0).is_safe_to_wipe()));
+    (1..4).for_each(|node| net.release(node));
+    assert!(net.run_until(60, |net| net.keeper(0).is_safe_to_wipe()));
+    assert!(roots.iter().all(|&root| net.hold(1..4, root)));
 }
