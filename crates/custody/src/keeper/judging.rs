@@ -201,8 +201,11 @@ impl Keeper {
             && members.has_slot(block.slot, &block.proposer).is_none_or(|has| has && is_too_large)
             && self.ledger.retention.is_owed(cx.now, Some(block.slot), candidate.owed_until)
             && self.ledger.get(block.root).and_then(|entry| entry.accepted(block)).is_none();
+        // A live slot is never closed, and its list claims no end. Lists that are newer than the doubt settle it.
+        let is_live = members.live_slots().contains(&block.slot);
+        let since = candidate.vouched_at.filter(|_| is_live).unwrap_or_default();
         let lacks_it = |peer: PeerId| {
-            self.repairing.blocks.completed().contains_key(&peer)
+            self.repairing.blocks.completed().get(&peer) >= Some(&since)
                 && !candidate.vouchers.contains(peer.0)
         };
         let is_denied = || match () {
@@ -214,7 +217,7 @@ impl Keeper {
             }
             _ => cx.reaches_quorum(cx.quorum.epoch(), lacks_it),
         };
-        is_unjudged && !(is_closed && (candidate.vouchers.is_empty() || is_denied()))
+        is_unjudged && !((is_closed || is_live) && (candidate.vouchers.is_empty() || is_denied()))
     }
 
     /// Accepts the header of a copy that has rested on too few peers' word, if there is one.

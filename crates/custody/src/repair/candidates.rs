@@ -34,6 +34,8 @@ pub struct Candidate {
     pub listers: IndexSet,
     /// Those of them that have accepted the header.
     pub vouchers: IndexSet,
+    /// When the first of those was heard.
+    pub vouched_at: Option<Time>,
     /// The latest end that a lister has given for its promise.
     pub owed_until: Time,
     /// The latest slot at which a lister's validator set for this header begins.
@@ -153,6 +155,7 @@ impl Candidates {
                 header,
                 listers,
                 vouchers: IndexSet::EMPTY,
+                vouched_at: None,
                 owed_until: now,
                 set_from: 0,
                 mentioned_at: now,
@@ -165,6 +168,7 @@ impl Candidates {
             candidate.listers.insert(lister.peer.0);
             if lister.vouches {
                 candidate.vouchers.insert(lister.peer.0);
+                candidate.vouched_at.get_or_insert(now);
             }
             candidate.owed_until = candidate.owed_until.max(lister.until);
             candidate.set_from = candidate.set_from.max(lister.set_from);

@@ -202,7 +202,10 @@ impl Keeper {
 
     /// A client waits to hear that a slot has no further block.
     pub(crate) fn close(&mut self, cx: &mut Cx, slot: Slot, passed_at: Option<Time>) {
-        if !self.is_closed(cx, slot, passed_at) && (slot < first_open(cx) || passed_at.is_some()) {
+        let may_close = slot < first_open(cx) || passed_at.is_some();
+        if (may_close && !self.is_closed(cx, slot, passed_at))
+            || (cx.members.live_slots().contains(&slot) && self.doubts_slot(cx, slot, false))
+        {
             self.check(cx);
         }
     }

@@ -1,6 +1,6 @@
 //! Cases at the edges of the rules for copies, drains and expiry.
 
-use swell_types::{Roster, Told};
+use swell_types::{Roster, SecretKey, Told};
 
 use super::expiry::{named_and_published, restart_in};
 use super::*;
@@ -39,4 +39,26 @@ fn a_debt_is_open_again_once_its_confirmers_disks_have_died() {
     (1..4).for_each(|node| net.release(node));
     assert!(net.run_until(60, |net| net.keeper(0).is_safe_to_wipe()));
     assert!(roots.iter().all(|&root| net.hold(1..4, root)));
+}
+
+#[test]
+fn a_header_over_the_limit_withholds_a_live_slots_list_only_until_a_quorum_lacks_it() {
+    let mut net = Net::new(4, 0, |config| {
+        let key = SecretKey::from_bytes(blake3::hash(&0_usize.to_le_bytes()).into());
+        config.max_block_bytes = if config.key.public() == key.public() { 9000 } else { 1000 };
+    });
+    let doubts = |net: &Net| {
+        let (custody, members) = net.nodes[3].process.as_ref().unwrap();
+        custody.doubts_slot(net.now, members, 1)
+    };
+    net.run(5);
+    net.stop(1);
+    let root = net.block(5000);
+    net.publish(root, [0]);
+    net.run(30);
+    assert!(doubts(&net));
+    net.start(1);
+    net.input(3, Input::Close(1));
+    assert!(net.run_until(3, |net| !doubts(net)));
+    assert!(!net.run_until(200, doubts));
 }
