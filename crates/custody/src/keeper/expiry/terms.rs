@@ -47,7 +47,8 @@ impl Keeper {
         if slot >= self.retained_from(cx, is_owed) {
             false
         } else if is_owed {
-            slot < cx.view.aged.min(self.aged_slot(cx.now))
+            // A node that was stopped owes its blocks for longer than peers list the slot's others.
+            slot < cx.view.aged && (slot < self.aged_slot(cx.now) || !self.has_seen_begin(slot))
         } else {
             // After all have restarted, nobody knows an earlier slot's age. It is over if nobody owes a block of it.
             slot < cx.view.aged || (knows_headers && !self.has_seen_begin(slot))

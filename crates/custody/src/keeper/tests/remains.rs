@@ -1,6 +1,6 @@
 //! Cases at the edges of the rules for copies, drains and expiry.
 
-use swell_types::{Roster, SecretKey, Told};
+use swell_types::{Roster, SecretKey, Slot, Told};
 
 use super::expiry::{named_and_published, restart_in};
 use super::*;
@@ -61,4 +61,22 @@ fn a_header_over_the_limit_withholds_a_live_slots_list_only_until_a_quorum_lacks
     net.input(3, Input::Close(1));
     assert!(net.run_until(3, |net| !doubts(net)));
     assert!(!net.run_until(200, doubts));
+}
+
+fn is_expired(net: &Net, node: usize, slot: Slot) -> bool {
+    let (custody, members) = net.nodes[node].process.as_ref().unwrap();
+    custody.is_slot_expired(net.now, members, slot, true)
+}
+
+#[test]
+fn a_slot_that_expired_while_a_node_was_away_is_expired_there_too() {
+    let mut net = Net::new(4, 0, by_default);
+    let root = published(&mut net, 0..4);
+    net.stop(3);
+    net.advance(120);
+    net.run(700);
+    net.start(3);
+    net.wait_until_ready(3);
+    assert!(is_expired(&net, 0, 1) && net.hold([3], root));
+    assert!(is_expired(&net, 3, 1));
 }
