@@ -88,7 +88,7 @@ impl Expiry {
 }
 
 /// True until the chain has told this process a slot, unless a clock or the caller gave the first.
-pub(super) fn is_slot_guessed(cx: &Cx) -> bool {
+pub(super) fn is_slot_guessed(cx: &Env) -> bool {
     cx.config.earliest_slot.is_some() && cx.members.time_into_slot(cx.now).is_none()
 }
 

@@ -28,9 +28,12 @@ impl Keeper {
         let is_caught_up = cx.view.is_caught_up(cx.members);
         let own = if is_caught_up { self.ledger.retention.confirmed() } else { 0 };
         let (calendar, slot) = (cx.members.calendar(), own.max(proven_slot(cx)));
+        // Until the chain has told a slot, nothing shows that it replays.
+        let is_untold = is_caught_up && super::is_slot_guessed(cx);
+        let reached = if is_untold { slot.max(self.expiry.reached) } else { slot };
         // A longer retention alone brings no deleted block back. A chain that replays sees no slot expire early.
         let deleted = Some(self.expiry.deleted_before)
-            .filter(|&it| !is_owed && it <= calendar.before(slot, RETAINED_SLOTS));
+            .filter(|&it| !is_owed && it <= calendar.before(reached, RETAINED_SLOTS));
         calendar.oldest_for_clients(slot).max(deleted.unwrap_or(0))
     }
 

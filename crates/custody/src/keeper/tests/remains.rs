@@ -4,7 +4,7 @@ use swell_types::{Roster, SecretKey, Slot, Told};
 
 use super::expiry::{named_and_published, restart_in};
 use super::*;
-use crate::Input;
+use crate::{DiskNews, Input};
 
 #[test]
 fn replaced_disks_keep_a_block_whose_header_too_few_vouch_for() {
@@ -79,4 +79,20 @@ fn a_slot_that_expired_while_a_node_was_away_is_expired_there_too() {
     net.wait_until_ready(3);
     assert!(is_expired(&net, 0, 1) && net.hold([3], root));
     assert!(is_expired(&net, 3, 1));
+}
+
+#[test]
+fn a_deleted_slot_is_expired_at_a_sole_validator_that_has_not_been_told_a_slot() {
+    let mut net = Net::new(1, 0, only_slots_count);
+    published(&mut net, [0]);
+    net.advance(200);
+    assert!(net.run_until(5, is_empty));
+    net.stop(0);
+    net.start_untold(0);
+    net.input(0, Input::Disk(DiskNews::DeletedBefore(2)));
+    net.run(6);
+    assert!(is_expired(&net, 0, 1) && !is_expired(&net, 0, 150));
+    // The chain replays.
+    net.tell(0, 1);
+    assert!(!is_expired(&net, 0, 1));
 }
