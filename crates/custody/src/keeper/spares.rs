@@ -20,6 +20,9 @@ use crate::cx::Cx;
 const WINDOW_BYTES: usize = 128 << 10;
 /// A process on standby answers so many requests of one peer in a tick.
 const WINDOWS_PER_TICK: usize = 16;
+/// Under a ceiling it may send this far ahead, which is one tick. Proofs and packets add to each byte of a chunk.
+const BURST: Duration = Duration::from_millis(250);
+const WIRE_BYTES_PER_BYTE: f64 = 1.2;
 /// So many blocks are pulled at once, each from another key.
 const MAX_PULLS: usize = 4;
 /// A request is repeated after this long. A pull ends once it has gained less than a window in its patience.
@@ -62,6 +65,9 @@ pub(super) struct Spares {
     /// On standby: the peers whose requests are being read, and how many each has made in this tick.
     reading: BTreeSet<PeerId>,
     windows: BTreeMap<PeerId, usize>,
+    /// Each peer's latest request that waits for the upload ceiling, and when that has covered all earlier ones.
+    wants: VecDeque<(PeerId, Root, IndexSet)>,
+    paid_at: Time,
 }
 
 fn send(cx: &mut Cx, to: Option<PeerId>, message: Spare) {
@@ -83,6 +89,7 @@ impl Keeper {
 
     pub(super) fn tick_spares(&mut self, cx: &mut Cx) {
         self.spares.windows.clear();
+        self.serve_wants(cx);
         self.spares.pulls.retain(|_, pull| cx.now < pull.ends_at);
         for (&peer, pull) in &mut self.spares.pulls {
             if cx.now - pull.wanted.1 >= WANT_AGAIN {
@@ -163,9 +170,30 @@ impl Keeper {
         let Some(entry) = self.ledger.get(root) else { return };
         let windows = self.spares.windows.entry(peer).or_default();
         *windows += 1;
-        if *windows <= WINDOWS_PER_TICK && self.spares.reading.insert(peer) {
+        if *windows <= WINDOWS_PER_TICK && !self.spares.reading.contains(&peer) {
             let readable = entry.readable().intersection(wanted);
             let chunks = readable.iter().take(window(entry.commitment)).collect();
+            match self.spares.wants.iter_mut().find(|it| it.0 == peer) {
+                Some(earlier) => *earlier = (peer, root, chunks),
+                None => self.spares.wants.push_back((peer, root, chunks)),
+            }
+            self.serve_wants(cx);
+        }
+    }
+
+    /// Begins the reads that the upload ceiling allows, in the order of their requests.
+    fn serve_wants(&mut self, cx: &mut Cx) {
+        while self.spares.paid_at <= cx.now + BURST
+            && let Some((peer, root, chunks)) = self.spares.wants.pop_front()
+        {
+            let Some(entry) = self.ledger.get(root) else { continue };
+            let chunks = entry.readable().intersection(&chunks);
+            if let Some(ceiling) = cx.config.max_up {
+                let bytes = chunks.len() as usize * entry.commitment.layout().chunk_bytes();
+                let span = Duration::from_secs_f64(WIRE_BYTES_PER_BYTE * bytes as f64 / ceiling);
+                self.spares.paid_at = self.spares.paid_at.max(cx.now) + span;
+            }
+            self.spares.reading.insert(peer);
             self.read(cx, root, chunks, Reader::Relay(peer));
         }
     }

@@ -1,10 +1,13 @@
 //! Cases at the edges of the rules for copies, drains and expiry.
 
+use std::time::Duration;
+
+use swell_types::wire::Spare;
 use swell_types::{Roster, SecretKey, Slot, Told};
 
 use super::expiry::{named_and_published, restart_in};
 use super::*;
-use crate::{DiskNews, Input};
+use crate::{DiskNews, Input, Output};
 
 #[test]
 fn replaced_disks_keep_a_block_whose_header_too_few_vouch_for() {
@@ -95,4 +98,34 @@ fn a_deleted_slot_is_expired_at_a_sole_validator_that_has_not_been_told_a_slot()
     // The chain replays.
     net.tell(0, 1);
     assert!(!is_expired(&net, 0, 1));
+}
+
+#[test]
+fn a_standby_shares_its_upload_ceiling_among_its_peers() {
+    const CEILING: usize = 250_000;
+    let mut net = Net::new(4, 0, |config| config.max_up = Some(CEILING as f64));
+    let root = net.block(1_000_000);
+    net.supply(0, root).unwrap();
+    let (block, mut sent) = (net.blocks[&root].clone(), [0; 4]);
+    let (custody, members) = net.nodes[0].process.as_mut().unwrap();
+    for tick in 1..=40 {
+        let now = net.now + Duration::from_millis(250) * tick;
+        custody.on_report(now, members, &Report::Tick(Default::default()));
+        for peer in 1..4 {
+            let want = Spare::Want { root, chunks: (0..block.commitment().layout().k()).into() };
+            custody.handle(now, members, Input::Spare(PeerId(peer), Box::new(want)));
+        }
+        while let Some(output) = custody.poll_output() {
+            if let Output::Disk(crate::DiskJob::Load(_, wanted)) = output {
+                let pieces = wanted.iter().map(|index| block.chunk(index)).collect();
+                custody.handle(now, members, Input::Disk(DiskNews::Loaded(root, Ok(pieces))));
+            } else if let Output::Spare(Some(peer), message) = output
+                && let Spare::Chunk { bytes, .. } = *message
+            {
+                sent[peer.index()] += bytes.len();
+            }
+        }
+    }
+    assert!(sent.iter().sum::<usize>() <= 10 * CEILING, "{sent:?}");
+    assert!(sent[1..].iter().all(|&bytes| bytes >= 2 * CEILING), "{sent:?}");
 }
