@@ -255,10 +255,8 @@ impl Keeper {
             return Support::TooLittle;
         }
         if cx.is_follower() {
-            // At the start, a liar may only have linked first.
-            let are_all = candidate.vouchers.len() as usize == cx.config.upstreams.len()
-                || (!self.may_lack_blocks()
-                    && cx.live_peers().all(|it| candidate.vouchers.contains(it.0)));
+            // The one honest upstream may be the one that is down.
+            let are_all = candidate.vouchers.len() as usize == cx.config.upstreams.len();
             return if are_all { Support::ReliedOn } else { Support::Likely };
         }
         let quorum = cx.quorum;

@@ -32,7 +32,7 @@ fn slot_of(net: &Net, node: usize, root: Root) -> Result<Option<Slot>, Absence> 
 }
 
 /// A network whose chain names the proposers.
-fn without_schedule(count: usize) -> Net {
+pub(super) fn without_schedule(count: usize) -> Net {
     let mut net = Net::new(count, 0, by_default);
     let set = Epoch::first(0, net.epoch.roster().clone(), [1; 32], Arc::new(Told));
     restart_in(&mut net, set);

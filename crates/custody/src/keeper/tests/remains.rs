@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use swell_types::seam::{Command, Link, Links};
 use swell_types::wire::Spare;
-use swell_types::{Roster, SecretKey, Slot, Told};
+use swell_types::{FollowerId, Membership, Roster, SecretKey, Slot, Told};
 
-use super::expiry::{named_and_published, restart_in};
+use super::expiry::{named_and_published, restart_in, without_schedule};
 use super::*;
-use crate::{DiskNews, Input, Output};
+use crate::{Custody, DiskNews, Input, Output};
 
 #[test]
 fn replaced_disks_keep_a_block_whose_header_too_few_vouch_for() {
@@ -128,4 +129,52 @@ fn a_standby_shares_its_upload_ceiling_among_its_peers() {
     }
     assert!(sent.iter().sum::<usize>() <= 10 * CEILING, "{sent:?}");
     assert!(sent[1..].iter().all(|&bytes| bytes >= 2 * CEILING), "{sent:?}");
+}
+
+#[test]
+fn a_follower_accepts_an_unnamed_header_only_from_all_its_upstreams() {
+    let mut net = without_schedule(4);
+    let root = named_and_published(&mut net, 0..4);
+    net.advance(12);
+    let mut config = net.config(9);
+    config.upstreams = vec![net.config(0).key.public(), net.config(1).key.public()];
+    let mut members = Membership::new(net.now, &config, net.sets[0].clone(), 0);
+    let mut follower = Custody::new(config, &members, net.now);
+    members.begin_slot(net.now, net.slot);
+    follower.on_chain(net.now, &members);
+    let (id, mut links) = (FollowerId(0).connection(), Links::default());
+    for peer in [PeerId(0), PeerId(1)] {
+        links.all.push(Link { peer, is_live: true, is_contact: true, rtt: None, backlog: 0 });
+        follower.on_report(net.now, &members, &Report::LinkUp(peer));
+        let mut mail = vec![(peer, Report::LinkUp(id))];
+        for _ in 0..120 {
+            net.tick();
+            for (to, report) in mail.drain(..) {
+                let (mut upstream, its_members) = net.nodes[to.index()].process.clone().unwrap();
+                upstream.on_report(net.now, &its_members, &report);
+                while let Some(output) = upstream.poll_output() {
+                    let report = match output {
+                        Output::Live(Command::Send(at, it)) if at == id => Report::Message(to, it),
+                        _ => continue,
+                    };
+                    follower.on_report(net.now, &members, &report);
+                }
+            }
+            follower.on_report(net.now, &members, &net.verdict(root));
+            follower.on_report(net.now, &members, &Report::Tick(links.clone()));
+            while let Some(output) = follower.poll_output() {
+                if let Output::Live(Command::Send(to, message)) = output {
+                    mail.push((to, Report::Message(id, message)));
+                } else if let Output::Disk(crate::DiskJob::Save(save)) = output {
+                    follower.handle(
+                        net.now,
+                        &members,
+                        Input::Disk(DiskNews::Saved(save.id, Ok(()))),
+                    );
+                }
+            }
+        }
+        assert!(!follower.keeper().status().refilling, "{:?}", follower.view());
+        assert_eq!(follower.keeper().facts(root, &members).header.is_some(), peer == PeerId(1));
+    }
 }
