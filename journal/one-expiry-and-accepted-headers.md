@@ -19,7 +19,7 @@ A node that hears nobody goes by a slot that has lasted for a retention, or its 
 
 A header is *accepted* if it is scheduled, certified, or listed by over a third of the stake. Then it is given, listed and signed for, under any kind of claim.
 Two kinds of node can never hear a third. A follower goes by all its upstreams, and a validator with most of the stake by over two thirds of the others.
-A block with less support may be kept, but its header is not listed, since that would add honest stake to one liar's word.
+A block with less support may be kept. It is listed with a mark, so that it adds no honest stake to one liar's word. Not listing it at all lost blocks (L52).
 
 ## Two roots for each slot cannot be promised
 
