@@ -32,6 +32,10 @@ func mustRun(t *testing.T, p plan) result {
 	if err != nil {
 		t.Fatal(err)
 	}
+	t.Logf("%d payloads were full, and %d short", r.full, r.short)
+	if r.full <= r.short {
+		t.Fatalf("most payloads must have %d bytes; see the logs in %s", p.payloadBytes, folder)
+	}
 	os.RemoveAll(folder)
 	return r
 }

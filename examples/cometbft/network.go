@@ -53,6 +53,8 @@ type result struct {
 	// catchUp lasts from its restart until it votes at the newest height.
 	catchUp  time.Duration
 	supplied int
+	// full and short count the heights whose payloads had the planned length, and those that Swell's advice shortened.
+	full, short int
 }
 
 func (r result) percentile(share int) time.Duration {
@@ -186,8 +188,16 @@ func (n *network) take(r report) error {
 	case supplied:
 		n.result.supplied++
 	case finalised:
+		if r.Bytes > n.payloadBytes || (!n.usesSwell && r.Bytes != n.payloadBytes) {
+			return fmt.Errorf("validator %d executed %d bytes at height %d, and not %d", r.validator, r.Bytes, r.Height, n.payloadBytes)
+		}
 		if n.hashes[r.Height] == nil {
 			n.hashes[r.Height] = r.Hash
+			if r.Bytes == n.payloadBytes {
+				n.result.full++
+			} else {
+				n.result.short++
+			}
 			n.trimLogs()
 			if r.Height%10 == 0 {
 				log.Printf("Height %d is final.", r.Height)

@@ -107,11 +107,20 @@ func TestAfterAFailedRoundAPayloadIsSmallerAndIsAwaitedForLonger(t *testing.T) {
 }
 
 func TestAShortPayloadIsNoFork(t *testing.T) {
-	n := network{plan: plan{payloadBytes: 5000}, heights: []int64{0, 0}, hashes: map[int64][]byte{1: {7}}}
+	n := network{plan: plan{usesSwell: true, payloadBytes: 5000}, heights: []int64{0, 0}, hashes: map[int64][]byte{1: {7}}}
 	take := func(validator int, hash byte) error {
 		return n.take(report{validator: validator, news: news{Kind: finalised, Height: 1, Bytes: 1000, Hash: []byte{hash}}})
 	}
 	if same, other := take(0, 7), take(1, 8); same != nil || other == nil {
 		t.Fatal(same, other)
+	}
+}
+
+func TestNoPayloadIsTooLongAndOnlySwellShortensOne(t *testing.T) {
+	for length, usesSwell := range map[int]bool{4999: false, 5001: true} {
+		n := network{plan: plan{usesSwell: usesSwell, payloadBytes: 5000}, heights: []int64{0}, hashes: map[int64][]byte{1: {7}}}
+		if n.take(report{news: news{Kind: finalised, Height: 1, Bytes: length, Hash: []byte{7}}}) == nil {
+			t.Errorf("a payload of %d bytes was accepted", length)
+		}
 	}
 }
