@@ -770,6 +770,17 @@ async fn a_pin_hides_no_header_that_was_on_the_disk_before_it() {
         // A get has the protocol told of all that has been read.
         node.get(Root::from_bytes([9; 32]), Duration::ZERO).await.ok();
         assert!(has_header(&node, signed).await, "{is_read_late}");
+        // The lookup by root needs a peer. This one has no header to give.
+        let nodes = [node, cluster.builder(1).start().unwrap()];
+        advance(&nodes, 1).await;
+        eventually(async || match nodes[0].header(signed.id().root).await {
+            Err(Error::CatchingUp) => false,
+            header => {
+                assert_eq!(header.unwrap(), Some(signed), "{is_read_late}");
+                true
+            }
+        })
+        .await;
     }
 }
 

@@ -45,8 +45,15 @@ fn a_late_set_voids_no_header_while_the_peers_that_could_correct_it_are_away() {
         give_set(&mut net, &[0], 20, 0);
         give_set(&mut net, &[1], 10, 2);
         assert_eq!(slot_of_header(&net, 1, root), Err(Absence::CatchingUp), "{count}");
-        net.nodes[1].is_cut_off = false;
         give_set(&mut net, &[1], 20, 0);
+        // A node that is cut off answers no lookup, and no peer can have brought this header back.
+        let (custody, members) = net.nodes[1].process.as_ref().unwrap();
+        let kept = custody.keeper().facts(root, members).header;
+        assert_eq!(kept.map(|it| it.slot), Some(21), "{count}");
+        if is_cut_off {
+            net.nodes[1].is_cut_off = false;
+            net.run(3);
+        }
         assert_eq!(slot_of_header(&net, 1, root), Ok(Some(21)), "{count}");
     }
 }
