@@ -67,6 +67,8 @@ pub(crate) struct Publish {
     /// The length of those that it took, and that are not in the block.
     pub unused_bytes: u64,
     pub error: Option<String>,
+    /// When its proposer last refused it with `catching_up`.
+    pub refused_s: Option<f64>,
     /// The root of its first variant.
     pub root: Option<Digest>,
     /// Egress and ingress in its window, by validator.
@@ -213,6 +215,7 @@ impl<'a> Facts<'a> {
                 self.roots.entry(root).or_default().origin =
                     Some(Origin { block, variant, n, k, digest, consistent });
             }
+            Event::PubRefused { block } => self.publishes[block].refused_s = Some(t_s),
             Event::PubDone { block, error: None } => self.publishes[block].dispersed_s = Some(t_s),
             Event::PubDone { block, ref error } => self.publishes[block].error.clone_from(error),
             Event::Traffic { block, egress_bytes, ingress_bytes, before } => {

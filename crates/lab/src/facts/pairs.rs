@@ -15,6 +15,8 @@ const HEADROOM: f64 = 1.2;
 /// What a validator is allowed beyond a plain block's deadline, if its proposer takes it to know items
 /// and it knows none.
 const EMPTY_CACHE_S: f64 = 0.3;
+/// A proposer has given up its turn if it still refuses this long after the publish, or at the slot's end.
+const GIVEN_UP_S: f64 = 2.0;
 
 /// The deadline of links too slow for the usual one.
 pub(crate) fn floor_deadline_s(floor_s: f64) -> f64 {
@@ -109,8 +111,17 @@ impl Facts<'_> {
             && self.owed_from_s(validator, block) <= start_s
     }
 
+    /// True if a block is unsigned because its proposer kept saying `catching_up`.
+    fn is_given_up(&self, block: usize) -> bool {
+        let publish = &self.publishes[block];
+        let end_s = self.plan.slot_start(self.plan.blocks[block].slot + 1).as_secs_f64();
+        let until_s = end_s.min(publish.start_s + GIVEN_UP_S);
+        publish.root.is_none() && publish.refused_s.is_some_and(|t_s| t_s >= until_s)
+    }
+
     /// True if the signing rule makes a block's proposer give up its slot. By the clock, its earlier process could
-    /// have signed that slot, and its disk is not the one that it had.
+    /// have signed that slot, and its disk is not the one that it had. Two proposers keep their turns: one
+    /// that starts in slot 0 before its key has signed, and a set's only validator that has never had peers.
     fn is_lost_to_restart(&self, block: usize) -> bool {
         let (plan, planned) = (self.plan, &self.plan.blocks[block]);
         let (life, start_s) = (&self.lives[planned.proposer], self.publishes[block].start_s);
@@ -121,7 +132,16 @@ impl Facts<'_> {
         let ahead_ms = life.during(restart_s, restart_s).map(|it| it.clock_ahead_ms).max();
         let shown_s = restart_s + ahead_ms.unwrap_or(0).max(0) as f64 / 1e3;
         let earliest = plan.slot_start(planned.slot.saturating_sub(plan.leeway() - 1));
-        earliest.as_secs_f64() <= shown_s && life.damage.contains(&restart_s)
+        let has_signed = plan.blocks.iter().zip(&self.publishes).any(|(it, publish)| {
+            it.proposer == planned.proposer && publish.root.is_some() && publish.start_s < restart_s
+        });
+        let is_launch = shown_s < plan.slot_start(1).as_secs_f64() && !has_signed;
+        let mut sets = plan.epochs.iter().filter(|it| it.first_slot <= planned.slot);
+        let is_alone = sets.all(|it| it.members == [planned.proposer]);
+        earliest.as_secs_f64() <= shown_s
+            && life.damage.contains(&restart_s)
+            && !is_launch
+            && !is_alone
     }
 
     fn excuse(&self, block: usize) -> Option<&'static str> {
@@ -143,7 +163,7 @@ impl Facts<'_> {
             Some("its epoch was announced too late")
         } else if !self.lives[planned.proposer].live(needed_from_s, needed_s) {
             Some("its proposer was stopped")
-        } else if publish.root.is_none() && self.is_lost_to_restart(block) {
+        } else if self.is_given_up(block) && self.is_lost_to_restart(block) {
             Some("its proposer could have signed the slot before its restart")
         } else if removed as f64 > self.plan.expect.max_offline * members.len() as f64 {
             Some("too many validators were removed")

@@ -145,6 +145,8 @@ pub enum Event {
     PubRoot { block: usize, variant: u32, root: Digest, n: u32, k: u32, digest: Digest },
     /// The publish call said that the block is dispersed, or failed with `error`.
     PubDone { block: usize, error: Option<String> },
+    /// The proposer said `catching_up`, and the simulator will try the publish again.
+    PubRefused { block: usize },
     /// The call of an [`Action::Publish`] ended, and the node had `accepted` the bytes or not.
     ExtraPublish { block: usize, other_bytes: bool, accepted: bool },
     /// A client asked for a root.

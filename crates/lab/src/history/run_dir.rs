@@ -159,6 +159,7 @@ impl Record {
             PubStart { block }
             | PubRoot { block, .. }
             | PubDone { block, .. }
+            | PubRefused { block }
             | Traffic { block, .. }
             | ProposerBytes { block, .. } => {
                 block < run.plan.blocks.len() && self.node < run.plan.validators.len()

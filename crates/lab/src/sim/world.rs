@@ -469,6 +469,7 @@ impl World {
         });
         if let Err(error) = published {
             if error.downcast_ref() == Some(&PublishError::CatchingUp) {
+                proposer.client.record(now, Event::PubRefused { block });
                 return self.schedule(now + PUBLISH_RETRY, Task::Publish(block, variants, hint));
             }
             let error = Some(error.to_string());

@@ -121,3 +121,59 @@ fn a_wrong_clock_excuses_a_fetch_only_if_the_block_seems_to_be_outside_retention
         assert_eq!(script.ask(3, 30.0, 50.0, Answer::Missing).broken(), broken, "{ahead_s} s");
     }
 }
+
+impl Script {
+    /// The proposer of slot 2, from 12 s to 18 s, has restarted. It signs nothing, and last says `catching_up` at `refused_s`.
+    fn unsigned(restart_s: f64, disk: DiskState, refused_s: Option<f64>) -> Self {
+        let mut script = Self::published("");
+        script.records.retain(|record| matches!(record.event, Event::End));
+        let block = &mut script.run.plan.blocks[0];
+        (block.slot, block.at) = (2, Duration::from_secs(12));
+        script.bounce(restart_s - 1.0, 0, disk).add(12.0, 0, Event::PubStart { block: 0 });
+        if let Some(t_s) = refused_s {
+            script.add(t_s, 0, Event::PubRefused { block: 0 });
+        }
+        script
+    }
+
+    fn is_excused(&self) -> bool {
+        crate::facts::Facts::of(&self.history()).deliveries[0].excuse.is_some()
+    }
+}
+
+#[test]
+fn a_lost_turn_is_excused_only_if_it_is_refused_just_after_a_start_on_another_disk() {
+    assert!(Script::unsigned(6.0, DiskState::Emptied, Some(14.0)).is_excused());
+    assert!(!Script::unsigned(5.9, DiskState::Emptied, Some(14.0)).is_excused());
+    assert!(!Script::unsigned(6.0, DiskState::Kept, Some(14.0)).is_excused());
+    for refused_s in [None, Some(13.9)] {
+        let mut script = Script::unsigned(6.0, DiskState::Emptied, refused_s);
+        assert!(script.broken().contains(&"P2a"), "it hangs");
+        script.add(14.0, 0, Event::PubDone { block: 0, error: Some("disk".into()) });
+        assert!(!script.is_excused(), "it fails in another way");
+    }
+    let mut later = Script::unsigned(6.0, DiskState::Emptied, Some(14.0));
+    later.run.plan.blocks[0].slot = 3;
+    assert!(!later.is_excused());
+    let mut told = Script::unsigned(6.0, DiskState::Emptied, Some(14.0));
+    told.run.plan.node.slots = crate::scenario::Slots::Chain;
+    assert!(!told.is_excused());
+}
+
+#[test]
+fn no_turn_is_lost_by_a_start_in_slot_0_or_by_a_validator_that_has_never_had_peers() {
+    for (restart_s, is_excused) in [(5.9, false), (6.0, true)] {
+        let mut script = Script::unsigned(restart_s, DiskState::Emptied, Some(14.0));
+        script.run.plan.blocks[0].slot = 1;
+        assert_eq!(script.is_excused(), is_excused, "{restart_s} s");
+    }
+    for has_had_peers in [false, true] {
+        let mut script = Script::unsigned(6.0, DiskState::Emptied, Some(14.0));
+        let epochs = &mut script.run.plan.epochs;
+        if has_had_peers {
+            epochs.push(Epoch { first_slot: 1, ..epochs[0].clone() });
+        }
+        epochs.last_mut().unwrap().members = vec![0];
+        assert_eq!(script.is_excused(), has_had_peers);
+    }
+}
