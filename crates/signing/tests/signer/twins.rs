@@ -115,13 +115,16 @@ fn a_spare_takes_over_at_once_unless_its_peers_have_restarted_and_the_twin_has_y
         net.nodes[0] = spare;
         net.run(3.0);
         net.link(0, 1..4);
-        net.run(if have_restarted { 6.25 } else { 0.25 });
+        net.run(if have_restarted { 6.75 } else { 0.25 });
+        // No vote reaches ten slots ahead, so this asks for everything else.
+        let node = &net.nodes[0];
+        assert_eq!(node.signer.will_sign(net.now, &node.members, 20), !have_restarted);
+        assert_eq!(node.signer.is_spare(), have_restarted);
         assert!(!net.signs(10));
         net.begin(20);
-        net.run(0.5);
-        assert_eq!(net.signs(20), !have_restarted);
-        net.run(3.0);
-        assert!(net.signs(20));
+        // Votes are renewed every half second.
+        net.run(if have_restarted { 3.0 } else { 0.5 });
+        assert!(net.signs(20) && !net.signs(10), "{have_restarted}");
     }
 }
 
