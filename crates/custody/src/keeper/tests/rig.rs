@@ -16,7 +16,6 @@ use crate::{Custody, DiskJob, DiskNews, Input, Keeper, Listing, Output, SupplyEr
 const TICK: Duration = Duration::from_millis(250);
 /// Each node keeps links to so many neighbours on either side. It must dial the others.
 const NEIGHBOURS: usize = 4;
-const HUBS: [usize; 2] = [31, 32];
 
 /// A root's claims, with the running time at which each was saved.
 type Claims = BTreeMap<ClaimKey, (Claim, Duration)>;
@@ -83,6 +82,8 @@ pub struct Net {
     pub blocks: BTreeMap<Root, Arc<Encoded>>,
     /// Until when each link is kept. Both directions have an entry.
     links: BTreeMap<(usize, usize), Time>,
+    /// The pairs that a large set keeps linked, in both directions.
+    contacts: BTreeSet<(usize, usize)>,
     mail: VecDeque<(usize, Report)>,
     starts: u8,
 }
@@ -119,6 +120,7 @@ impl Net {
             configure,
             blocks: BTreeMap::new(),
             links: BTreeMap::new(),
+            contacts: BTreeSet::new(),
             mail: VecDeque::new(),
             starts: 0,
         };
@@ -321,11 +323,28 @@ impl Net {
         assert!(is_ready, "node {node} is not ready: {:?}", self.keeper(node).status());
     }
 
+    /// In a large set a node links to its lane-mates, and to one contact in each other lane. Like the live path,
+    /// it replaces a contact that it cannot dial.
+    fn pick_contacts(&self) -> BTreeSet<(usize, usize)> {
+        let (lanes, mut pairs) = (self.epoch.lanes(), Vec::new());
+        let all = (0..lanes.count()).map(|lane| lanes.members(lane));
+        for mates in all.clone() {
+            for (rank, node) in mates.iter().map(|it| it.index()).enumerate() {
+                let can_dial = |it: &&PeerId| {
+                    self.epoch.validator(**it).unwrap().address.is_some()
+                        && self.has_path(node, it.index())
+                };
+                let picked =
+                    all.clone().filter_map(|it| it.iter().filter(can_dial).cycle().nth(rank));
+                let others = mates.iter().chain(picked).map(|it| it.index());
+                pairs.extend(others.flat_map(|other| [(node, other), (other, node)]));
+            }
+        }
+        pairs.into_iter().collect()
+    }
+
     fn is_neighbour(&self, one: usize, other: usize) -> bool {
-        // In a large set lane-mates link too. Two nodes that link to everybody stand for the contacts in other lanes.
-        let lane = |node| self.epoch.lanes().lane_of(peer(node));
-        let is_standing = HUBS.contains(&one) || HUBS.contains(&other) || lane(one) == lane(other);
-        (quorum::is_large(&self.epoch) && is_standing)
+        self.contacts.contains(&(one, other))
             || one.abs_diff(other).min(self.nodes.len() - one.abs_diff(other)) <= NEIGHBOURS
     }
 
@@ -415,6 +434,9 @@ impl Net {
     pub fn connect(&mut self) {
         self.now += TICK;
         self.end_links();
+        if quorum::is_large(&self.epoch) {
+            self.contacts = self.pick_contacts();
+        }
         let all = 0..self.nodes.len();
         for node in all.clone() {
             for other in Vec::from_iter(all.clone().filter(|&it| self.is_neighbour(node, it))) {
