@@ -16,17 +16,23 @@ fn a_lone_validator_signs_at_once_and_after_a_pause() {
 
 #[test]
 fn a_new_chain_begins_at_once_with_everybody_and_after_a_wait_with_a_quorum() {
-    for (follows_clock, peers, wait) in
-        [(true, 3, 0.0), (false, 3, 0.0), (true, 2, 3.0), (false, 2, 3.0)]
-    {
-        let mut net = Net::with(4, 4, follows_clock);
-        net.begin(0);
-        net.wipe(0);
-        net.link(0, 1..=peers);
-        net.run(wait);
-        assert!(!net.signs(0));
-        net.run(0.25);
-        assert!(net.signs(0));
+    let cases = [(true, 3, 0.0), (false, 3, 0.0), (true, 2, 3.0), (false, 2, 3.0)];
+    for start in [0, 10] {
+        for (follows_clock, peers, wait) in cases {
+            let mut net = Net::with(4, 4, follows_clock);
+            if start == 0 {
+                net.begin(0);
+                net.wipe(0);
+            }
+            // By the clock, a later start that has not heard everybody gives up two slots.
+            let slot = if start > 0 && follows_clock && peers < 3 { start + 2 } else { start };
+            net.link(0, 1..=peers);
+            net.run(wait);
+            assert!(!net.signs(slot), "{start}, {follows_clock}, {peers}");
+            net.run(0.25);
+            assert!(net.signs(slot), "{start}, {follows_clock}, {peers}");
+            assert!((start..slot).all(|it| !net.signs(it)));
+        }
     }
 }
 
@@ -51,18 +57,24 @@ fn one_witness_is_enough_and_takes_only_the_slots_that_it_shows() {
 
 #[test]
 fn a_minority_clears_only_the_slots_after_the_start_until_a_quorum_answers() {
-    let mut net = Net::with(8, 8, false);
-    net.begin(10);
-    net.show(3, [1]);
-    net.link(0, 1..4);
-    net.run(4.0);
-    assert_eq!([10, 11, 12].map(|slot| net.signs(slot)), [false; 3], "a twin may have the rest");
-    net.link(0, [4]);
-    net.run(4.0);
-    assert_eq!([10, 11, 12].map(|slot| net.signs(slot)), [false, false, true]);
-    net.link(0, [5]);
-    net.run(0.25);
-    assert!(net.signs(10));
+    for follows_clock in [true, false] {
+        let mut net = Net::with(8, 8, follows_clock);
+        net.begin(10);
+        net.show(3, [1]);
+        net.link(0, 1..4);
+        net.run(4.0);
+        assert_eq!(
+            [10, 11, 12].map(|slot| net.signs(slot)),
+            [false; 3],
+            "a twin may have the rest"
+        );
+        net.link(0, [4]);
+        net.run(4.0);
+        assert_eq!([10, 11, 12].map(|slot| net.signs(slot)), [false, false, true]);
+        net.link(0, [5]);
+        net.run(0.25);
+        assert_eq!([10, 12].map(|slot| net.signs(slot)), [!follows_clock, true]);
+    }
 }
 
 #[test]
@@ -162,14 +174,36 @@ fn answers_are_relayed_past_nat_and_a_relay_cannot_change_them() {
 #[test]
 fn a_large_sets_sample_is_carried_by_two_thirds_and_never_by_one_third() {
     let cases: [(Reachable, bool); 2] = [(|it| it % 10 > 2, true), (|it| it % 3 == 0, false)];
-    for (reachable, signs) in cases {
-        let mut net = Net { reachable, ..Net::new(600) };
-        net.begin(0);
-        net.wipe(0);
-        net.run(if signs { 1.5 } else { 8.0 });
-        assert_eq!(net.signs(0), signs);
-        assert!(net.links.len() / 2 < 128);
+    for (start, slot) in [(0, 0), (10, 12)] {
+        for (reachable, signs) in cases {
+            let mut net = Net { reachable, ..Net::new(600) };
+            if start == 0 {
+                net.begin(0);
+                net.wipe(0);
+            }
+            for _ in 0..if signs { 6 } else { 32 } {
+                // A sample does not clear the turns 10 and 11, so the node then asks on, until it has two thirds.
+                let asks_on = signs && start < slot && net.signs(slot);
+                net.run(0.25);
+                assert!(asks_on || net.links.len() / 2 < 128, "{start}, {signs}");
+            }
+            assert_eq!(net.signs(start), signs && start == slot, "{start}");
+            assert!(net.signs(slot) || !signs, "{start}");
+        }
     }
+}
+
+#[test]
+fn a_start_in_a_large_set_that_gives_up_no_turn_asks_only_its_sample() {
+    let mut net = Net { reachable: |it| it % 10 > 2, ..Net::new(600) };
+    let turns = Arc::new(Listed(vec![0, 1, 1]));
+    net.epoch = Epoch::first(0, net.epoch.roster().clone(), [0; 32], turns).into();
+    (0..600).for_each(|index| net.wipe(index));
+    // A minority would clear the slot only after this wait.
+    net.run(3.0);
+    assert!(net.signs(12));
+    net.run(8.0);
+    assert!(net.links.len() / 2 < 128);
 }
 
 #[test]
