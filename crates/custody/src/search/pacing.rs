@@ -2,7 +2,7 @@
 //!
 //! A node's own searches share one budget of questions, and those that it relays share another.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
@@ -14,7 +14,7 @@ use swell_types::wire::lookup::{Find, Lookup, Reply, Scope};
 use swell_types::{IndexSet, PeerId, Time};
 
 use super::{Query, Wanted};
-use crate::cx::Cx;
+use crate::cx::{Cx, LINGER};
 use crate::links;
 
 /// The questions that each tick adds to the budget, usually and under the proposer's cap.
@@ -42,12 +42,16 @@ const WAVES_TIME: Duration = Duration::from_secs(1);
 /// Once a client has waited this long, a twentieth of the validators are dialled at each tick.
 const OVERDUE: Duration = Duration::from_millis(1500);
 const DIAL_ROUNDS: usize = 20;
+/// The time between two dials for a root that most contacts look for too: usually, and at a [crowded](is_crowded) node.
+const COMMON_DIAL_GAP: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(8)];
 /// By then every stranger has been dialled.
 const DIALS_TIME: Duration = Duration::from_secs(7);
 /// So many incomplete live blocks are a backlog. One proposer's turn can cause only two.
 const BACKLOG_BLOCKS: usize = 3;
 /// A link is kept for this long after it was dialled, or its peer was last of use.
 const LINK_TIME: Duration = Duration::from_secs(3);
+/// The time after its last use, if the block seems to have been [cut short](link_time).
+const SHORT_LINK_TIME: Duration = Duration::from_millis(500);
 /// A question passes through this many followers at most. That also ends it in a ring of followers.
 const MAX_HOPS: u8 = 32;
 
@@ -85,9 +89,15 @@ impl Pacer {
                 *spent > 0
             });
         }
-        for peer in BTreeSet::from_iter(queries.values().flat_map(|it| it.useful_peers(cx.now))) {
-            cx.command(Command::Keep(peer, LINK_TIME));
+        let mut kept = BTreeMap::new();
+        for (&root, query) in queries.iter() {
+            let mut span = None;
+            for peer in query.useful_peers(cx.now) {
+                let span = *span.get_or_insert_with(|| link_time(cx, wanted, root, query));
+                kept.entry(peer).and_modify(|it| *it = span.max(*it)).or_insert(span);
+            }
         }
+        kept.into_iter().for_each(|(peer, span)| cx.command(Command::Keep(peer, span)));
 
         let open = queries.iter_mut().filter(|(root, it)| is_open(cx, **root, it) && lacks(**root));
         let mut open = Vec::from_iter(open.map(|(&root, query)| (root, query)));
@@ -118,9 +128,11 @@ impl Pacer {
             self.ask_links(cx, *root, query);
         }
         let wide = open.iter().filter(|it| is_wide(it.1) && !is_in_backlog(cx, it.0, it.1));
+        let span = wide.clone().map(|(root, query)| link_time(cx, wanted, *root, query)).max();
+        let span = span.unwrap_or_default().max(LINGER);
         let counts =
             wide.map(|(root, query)| self.dial_count(cx, query, wanted.is_common(cx, *root)));
-        self.dial(cx, counts.max().unwrap_or(0), &strangers);
+        self.dial(cx, counts.max().unwrap_or(0), span, &strangers);
     }
 
     fn may_ask(&self, cx: &Cx, query: &Query, link: &Link) -> bool {
@@ -220,10 +232,10 @@ impl Pacer {
     }
 
     /// How many strangers a search wants dialled at this tick. Probably nobody has a root that most
-    /// contacts look for too, so that gets one dial a second.
+    /// contacts look for too, so that gets one dial a second at most.
     fn dial_count(&self, cx: &Cx, query: &Query, is_common: bool) -> usize {
         if is_common {
-            usize::from(cx.now - self.dialled_at >= Duration::from_secs(1))
+            usize::from(cx.now - self.dialled_at >= COMMON_DIAL_GAP[usize::from(is_crowded(cx))])
         } else if is_in_first_waves(cx, query) {
             0
         } else if query.client.is_some_and(|client| cx.now - client.since >= OVERDUE) {
@@ -233,7 +245,7 @@ impl Pacer {
         }
     }
 
-    fn dial(&mut self, cx: &mut Cx, count: usize, strangers: &[PeerId]) {
+    fn dial(&mut self, cx: &mut Cx, count: usize, span: Duration, strangers: &[PeerId]) {
         let mut open =
             Vec::from_iter(strangers.iter().copied().filter(|&it| !cx.members.is_hidden(it)));
         if count == 0 || open.is_empty() {
@@ -246,7 +258,7 @@ impl Pacer {
         open.rotate_left(start);
         for peer in open.into_iter().take(count.min(cx.links.dial_budget)) {
             (self.last_dialled, self.dialled_at) = (Some(peer), cx.now);
-            cx.command(Command::Dial(peer, LINK_TIME));
+            cx.command(Command::Dial(peer, span));
         }
     }
 }
@@ -269,6 +281,27 @@ fn is_in_backlog(cx: &Cx, root: Root, query: &Query) -> bool {
         && cx.links.arriving.len() >= BACKLOG_BLOCKS
         && cx.links.arriving.contains(&root)
         && query.is_moving(cx.now)
+}
+
+/// How long a search keeps a link after its last use. If most contacts in a large set have a part and look for the
+/// rest, and nobody offers it, the proposer has probably died. A stranger then has the same part as everybody.
+/// A fetch keeps the links on which it asks for chunks.
+fn link_time(cx: &Cx, wanted: &Wanted, root: Root, query: &Query) -> Duration {
+    let reply = |peer: &PeerId| Some(query.exchanges.get(peer)?.reply?.0);
+    let has_part = |peer: &PeerId| matches!(reply(peer), Some(Reply::Part { .. }));
+    let is_cut_short = quorum::is_large(cx.members.current_epoch())
+        && query.replied(|it| matches!(it, Reply::Have | Reply::Fetching)).next().is_none()
+        && cx.share_of_contacts(has_part).is_majority()
+        && wanted.is_common(cx, root);
+    if is_cut_short { SHORT_LINK_TIME } else { LINK_TIME }
+}
+
+/// True if this node has many links, and to over a third of its set, as a proposer has around its turn. It asks
+/// all of those, so one more stranger adds little.
+fn is_crowded(cx: &Cx) -> bool {
+    let epoch = cx.members.current_epoch();
+    let linked = cx.live_peers().filter(|&peer| epoch.validator(peer).is_some()).count();
+    linked > quorum::SMALL_SET.max(epoch.key_count() / 3)
 }
 
 /// True if the search has just begun to ask its links, and none of them has offered the whole block.
