@@ -10,7 +10,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [One ledger, and repair that never ends](ledger-and-repair.md).
 - [What a minority knows](what-a-minority-knows.md): the slot of a pin, and a later validator set.
 - [A ledger of many blocks](a-ledger-of-many-blocks.md).
-- [One signing rule](one-signing-rule.md), which survives backups and spares.
+- [One signing rule](one-signing-rule.md), which survives backups and spares, and [votes for slots](votes-for-slots.md).
 - [The live path behind a seam](live-path-behind-a-seam.md), and [a core of parts](a-core-of-parts.md).
 
 ## Coding and the three hops
@@ -43,7 +43,10 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 
 - [One view, one search, one rule for answers](view-and-search.md).
 - [Model checking](model-checking.md) of custody and signing, and what it found.
-- [Disk format 4](disk-format-4.md), on [the log of segments](custody-on-disk.md).
+- [What a node knows](what-a-node-knows.md), and [one expiry, and accepted headers](one-expiry-and-accepted-headers.md).
+- [A drain's debts](a-drains-debts.md).
+- [Knowing a validator set](knowing-a-validator-set.md).
+- [Disk format 5](disk-format-5.md) and [disk format 4](disk-format-4.md), on [the log of segments](custody-on-disk.md).
 - Earlier designs that those replace in part: [fetching by root](fetching-by-root.md), [clocks that leap](clocks-that-leap.md), and [comparing rosters](comparing-rosters.md).
 
 ## Chains and operators
