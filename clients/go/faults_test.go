@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -85,5 +86,49 @@ func TestAStreamOfAKnownLengthDeclaresIt(t *testing.T) {
 	})
 	if _, err := client.Stream(t.Context(), 1, strings.NewReader("a block"), 0); err == nil || declared.Load() != 7 {
 		t.Fatalf("it declared %d bytes, and gave %v", declared.Load(), err)
+	}
+}
+
+func TestAStreamThatReachesNoNodeReadsNothing(t *testing.T) {
+	gone := httptest.NewServer(nil)
+	gone.Close()
+	source, builder := io.Pipe()
+	if _, err := New(gone.URL, "token").Stream(t.Context(), 1, io.NopCloser(source), 0); err == nil {
+		t.Fatal("a node answered")
+	}
+	time.AfterFunc(200*time.Millisecond, func() { builder.Close() })
+	if count, _ := builder.Write([]byte("block")); count > 0 {
+		t.Fatalf("%d bytes were read", count)
+	}
+}
+
+// lockedSource has a Close that waits for its Read, which lasts until the test ends.
+type lockedSource struct {
+	onRead func()
+	end    <-chan struct{}
+}
+
+func (s lockedSource) Read([]byte) (int, error) {
+	s.onRead()
+	<-s.end
+	return 0, io.EOF
+}
+
+func (s lockedSource) Close() error {
+	<-s.end
+	return nil
+}
+
+func TestACancelledStreamDoesNotWaitToCloseItsSource(t *testing.T) {
+	limit, stop := context.WithTimeout(t.Context(), 20*time.Second)
+	defer stop()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	client := serve(t, func(_ http.ResponseWriter, r *http.Request) { io.Copy(io.Discard, r.Body) })
+	if _, err := client.Stream(ctx, 1, lockedSource{cancel, limit.Done()}, 0); !errors.Is(err, context.Canceled) {
+		t.Fatal(err)
+	}
+	if limit.Err() != nil {
+		t.Fatal("the stream waited for its source")
 	}
 }

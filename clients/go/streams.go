@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -31,7 +32,8 @@ type StreamEnd struct {
 
 // Stream publishes the block that it reads, and sends each part on as it comes. With a wait above zero it
 // returns once the block is dispersed. This call is never repeated: after an error, the slot may have no block.
-// It closes a block that is an [io.Closer]. After an error, one Read of the block may still be under way.
+// It reads nothing before it has reached the node, and closes a block that is an [io.Closer]. After an error, one Read
+// of the block, and its Close, may still be under way.
 func (c *Client) Stream(ctx context.Context, slot uint64, block io.Reader, wait time.Duration) (answer Published, err error) {
 	address := fmt.Sprintf("%s/v1/slots/%d/stream", c.url, slot)
 	if wait > 0 {
@@ -41,7 +43,13 @@ func (c *Client) Stream(ctx context.Context, slot uint64, block io.Reader, wait 
 	body, feed := io.Pipe()
 	defer body.Close()
 	if closer, ok := block.(io.Closer); ok {
-		defer closer.Close()
+		defer func() {
+			if err == nil {
+				closer.Close()
+			} else {
+				go closer.Close() // It may wait for a Read, as a request's body does.
+			}
+		}()
 	}
 	if block == nil {
 		block = http.NoBody
@@ -51,14 +59,16 @@ func (c *Client) Stream(ctx context.Context, slot uint64, block io.Reader, wait 
 	case *bytes.Reader, *bytes.Buffer, *strings.Reader:
 		length = int64(block.(interface{ Len() int }).Len())
 	}
-	go func() {
-		_, err := io.Copy(feed, block)
-		feed.CloseWithError(err)
-	}()
+	start := sync.OnceFunc(func() {
+		go func() {
+			_, err := io.Copy(feed, block)
+			feed.CloseWithError(err)
+		}()
+	})
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ctx = watch(ctx, func(cause error) { feed.CloseWithError(cause) })
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, body)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, lazyPipe{body, start})
 	if err != nil {
 		return answer, err
 	}
@@ -75,6 +85,17 @@ func (c *Client) Stream(ctx context.Context, slot uint64, block io.Reader, wait 
 	defer response.Body.Close()
 	err = json.NewDecoder(response.Body).Decode(&answer)
 	return answer, err
+}
+
+// lazyPipe starts its writer at the first Read.
+type lazyPipe struct {
+	*io.PipeReader
+	start func()
+}
+
+func (p lazyPipe) Read(buffer []byte) (int, error) {
+	p.start()
+	return p.PipeReader.Read(buffer)
 }
 
 // unfinished reads an answer that has more to come. Its watchdog runs only during a Read.
