@@ -666,3 +666,193 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [N-steady2: on starved hosts, a search behind NAT can miss its 12 s](bug-N-steady2-a-search-behind-nat-on-starved-hosts.md)
 - [N-rim2: in a large set, a refill of many validators' supplied blocks crawls](bug-N-rim2-a-large-refill-crawls.md)
 - [N-rim3: in a large set, a node that loses its directory while it runs asks only its links](bug-N-rim3-a-large-set-and-a-directory-deleted-live.md)
+
+## Found at `2e02cc78`, and since
+
+- [N-links1: the search for a dead proposer's block holds links that have no use](bug-N-links1-a-dead-proposers-block-holds-links.md)
+- [N-narrow1: a flood of requests keeps finished blocks in memory](bug-N-narrow1-a-flood-keeps-finished-blocks-in-memory.md)
+- [N-narrow2: a proposer is silent after a loss](bug-N-narrow2-a-proposer-is-silent-after-a-loss.md)
+- [N-narrow3: a backlog hides mute providers](bug-N-narrow3-a-backlog-hides-mute-providers.md)
+- [N-narrow4: a returning node holds up the next block](bug-N-narrow4-a-returning-node-holds-up-the-next-block.md)
+- [L24: a replay that read its blocks had a supplied block deleted early](bug-L24-a-replay-dates-a-pin-anew.md)
+- [L25: the upgrade dropped a pin's slot](bug-L25-the-upgrade-drops-a-pins-slot.md)
+- [L26: a supply's wait for its sync came off its retention](bug-L26-a-slow-sync-counts-as-age.md)
+- [L27: a drain forgets a block whose bytes are published again](bug-L27-a-drain-forgets-repeated-bytes.md)
+- [L28: a node that lacks a set drains to validators that have left](bug-L28-a-drain-to-leavers.md)
+- [L29: a drain after a false slot hands nothing over](bug-L29-a-drain-after-a-false-slot.md)
+- [L30: peers confirm a longer term than they keep](bug-L30-peers-confirm-more-than-they-keep.md)
+- [L31: a peer confirms a drain without reading its copy](bug-L31-a-drain-trusts-a-damaged-copy.md)
+- [L32: `safe_to_wipe` stands after the confirmers' disks have died](bug-L32-safe-to-wipe-outlives-its-confirmers.md)
+- [L33: a wiped node on a fast chain drops the records of its supplies](bug-L33-a-wiped-node-drops-pin-records.md)
+- [L33: a wiped rich node was ready without a fast chain's blocks](bug-L33-blocks-on-one-peers-word.md)
+- [L34: a wiped node skipped the end of a long list](bug-L34-a-full-table-of-candidates.md)
+- [L35: a node with a part of a supplied block is ready](bug-L35-ready-with-part-of-a-supply.md)
+- [L36: a false jump deletes blocks if the set names its last slot](bug-L36-a-false-jump-past-a-last-slot.md)
+- [L37: one failed read deleted a compacted supply](bug-L37-a-failed-read-deletes-a-compacted-supply.md)
+- [L38: an unsynced pin replaced a confirmed one](bug-L38-an-unsynced-pin-replaces-a-confirmed-one.md)
+- [L39: a compaction dropped the good copy of a repaired chunk](bug-L39-a-compaction-drops-the-good-copy.md)
+- [L40: a probe of the disk replaced a pin with an older one](bug-L40-a-probe-replaces-a-pin.md)
+- [L41: a cut tail with no chunks cost a whole block](bug-L41-a-cut-tail-costs-a-whole-block.md)
+- [L42: a failed read of `slots` ended a supply early](bug-L42-unread-slots-end-a-supply-early.md)
+- [L43: a Simplex archive that is opened twice loses blocks](bug-L43-an-archive-opened-twice.md)
+- [L44: one start with a shorter retention deleted a confirmed supply](bug-L44-a-shorter-retention-deletes-a-supply.md)
+- [L45: a restored node deleted the only copy before it had asked its keepers](bug-L45-a-restored-node-deletes-before-it-asks.md)
+- [L46: a wiped node never took back the blocks that it had drained to a joiner](bug-L46-a-wiped-node-forgets-blocks-drained-to-a-joiner.md)
+- [L47: a start that counted only slots deleted blocks promised for ten minutes](bug-L47-a-start-that-counts-only-slots.md)
+- [L48: format 5 was written under the identity of format 4](bug-L48-new-segments-under-an-old-identity.md)
+- [L50: a drain gave up a supply from before the retention was lowered](bug-L50-a-drain-forgets-a-longer-retention.md)
+- [L51: a drain counts confirmers whose disks have died](bug-L51-a-drain-counts-confirmers-whose-disks-have-died.md)
+- [L52: replaced disks lose a block of a named proposer](bug-L52-replaced-disks-lose-a-block-of-a-named-proposer.md)
+- [K1: a wiped node was ready before it had read its peers' lists](bug-K1-ready-by-a-timeout.md)
+- [K2: a wiped node of a large set was ready with no custody](bug-K2-ready-with-no-custody-in-a-large-set.md)
+- [K3: keepers acknowledge a pin that they have not written, and deny one that they cannot read](bug-K3-keepers-acknowledge-unwritten-pins.md)
+- [K4: a restored node never takes back bytes that it once deleted](bug-K4-an-old-tombstone.md)
+- [K5: nodes were ready without the blocks of a partition](bug-K5-ready-after-a-partition.md)
+- [K6: a node that could not read its disk was ready](bug-K6-ready-with-an-unread-disk.md)
+- [K7: a recent leaver confirms a supply that nobody can fetch](bug-K7-a-leavers-supply.md)
+- [K8: a node that restarts beside its spare serves nothing that it has confirmed](bug-K8-a-standby-serves-nothing.md)
+- [K9: a spare confirmed a supply that nobody could fetch](bug-K9-a-spare-confirms-a-supply.md)
+- [K10: a wiped node that got its set late was ready without its custody](bug-K10-a-late-set-after-a-wipe.md)
+- [S1: a spare signed the slot that its twin had just signed or streamed](bug-S1-a-spare-signs-its-twins-slot.md)
+- [S2: a process had a quorum before it met its twin](bug-S2-two-quorums-of-one-key.md)
+- [S3: a host that woke from a suspend signed its spare's slot](bug-S3-a-suspend-was-no-pause.md)
+- [S4: twins that a partition parted both signed](bug-S4-twins-across-a-partition.md)
+- [S5: a sample let an emptied key sign a certified slot again](bug-S5-a-sample-freed-a-certified-slot.md)
+- [S6: an emptied validator that had been alone signed before it asked its peers](bug-S6-a-founder-asked-nobody.md)
+- [S7: a witness with a gap said that its record was complete](bug-S7-a-witness-with-a-gap.md)
+- [S8: streams skipped `Store::reserve`](bug-S8-streams-skipped-the-store.md)
+- [S9: a clock that leapt and returned freed a streamed slot](bug-S9-a-leaping-clock-freed-a-streamed-slot.md)
+- [S10: a lost guard forgot the roots that it read late](bug-S10-a-lost-guard-with-unread-roots.md)
+- [S11: witnesses that restarted forgot a header](bug-S11-witnesses-forgot-a-header.md)
+- [S12: voters that restarted gave a slot to both twins](bug-S12-a-vote-in-a-guessed-slot.md)
+- [S13: a spare that restarted said that it had missed nothing](bug-S13-a-spare-forgot-its-standby.md)
+- [W34: a node that missed a named round says that it had no block](bug-W34-a-missed-round-had-no-block.md)
+- [W35: a fast chain's slot is called expired while its block is owed](bug-W35-a-fast-chains-slot-was-expired.md)
+- [W36: a fast chain's block of a node's downtime has no certificate](bug-W36-no-certificate-for-a-copy.md)
+- [W37: a large set's minority called a certified block expired](bug-W37-expired-in-a-large-sets-minority.md)
+- [W38: a cut-off site of a large set denied a certified block](bug-W38-a-cut-off-site-denies-a-block.md)
+- [W39: a node that was behind gave a root's older header](bug-W39-an-older-header.md)
+- [W40: a node whose clock is ahead is ready, and denies live blocks](bug-W40-a-clock-ahead-denied-live-blocks.md)
+- [W41: a paused node denied a block that was certified meanwhile](bug-W41-a-denial-after-a-pause.md)
+- [W42: readers were told that certified blocks were abandoned](bug-W42-abandoned-by-one-list.md)
+- [W43: a stream that ended in time was called abandoned](bug-W43-a-timely-stream-is-abandoned.md)
+- [W44: a retained block was called expired](bug-W44-expired-on-a-doubtful-denial.md)
+- [W45: a node that had not caught up judged certificates by an old set](bug-W45-certificates-judged-by-an-old-set.md)
+- [W46: a node that lacked a retained or computed set denied its blocks](bug-W46-ready-without-a-retained-set.md)
+- [W47: a node gave a stored certificate that its own set refused](bug-W47-a-void-certificate-is-given.md)
+- [W49: a roster that is cut short](bug-W49-a-roster-that-is-cut-short.md)
+- [W50: a refused reload takes an epoch](bug-W50-a-refused-reload-takes-an-epoch.md)
+- [W51: a certified block raises no `available`](bug-W51-no-verdict-after-a-stall.md)
+- [W52: a certified third root is not listed](bug-W52-a-certified-third-root.md)
+- [W53: a restart clears the mark of an equivocator](bug-W53-a-restart-forgot-an-equivocator.md)
+- [W54: claims that nobody signed](bug-W54-claims-that-nobody-signed.md)
+- [W55: `/custody` is empty after a clock has gone back and is put right](bug-W55-custody-after-a-clock-returns.md)
+- [W56: `/custody` named a slot that the disk did not keep, or slot 0](bug-W56-custody-names-a-false-slot.md)
+- [W57: a failed write or read of the tombstones turned *expired* into *missing*](bug-W57-lost-tombstones-turn-expired-into-missing.md)
+- [W58: `next_turn` named a slot that a broken stream had used up](bug-W58-next-turn-named-a-used-slot.md)
+- [W59: Python reports a stream's refusal as a broken connection](bug-W59-a-refused-stream-in-python.md)
+- [W59: the cli calls a refusal a dead node](bug-W59-the-cli-calls-a-refusal-a-dead-node.md)
+- [W60: `lagged` counts as lost events that then arrive](bug-W60-lagged-counts-events-that-arrive.md)
+- [W61: one failed publish left a fault until the next turn](bug-W61-a-failed-publish-stays-a-fault.md)
+- [W62: the CometBFT example reports a fork when a block keeps to the advice](bug-W62-a-short-payload-is-called-a-fork.md)
+- [W63: joiners or leavers that heard only each other denied blocks](bug-W63-outsiders-confirm-each-other.md)
+- [W64: a ready joiner or leaver denied recent blocks](bug-W64-outsiders-deny-recent-blocks.md)
+- [W65: a new set denied the last one's blocks](bug-W65-a-new-set-denies-the-last-ones-blocks.md)
+- [W66: a node with a lower `max_block_bytes` denies a certified block](bug-W66-a-lower-limit-denied-a-block.md)
+- [W67: a raised retention turns expired blocks into missing ones](bug-W67-a-raised-retention.md)
+- [W68: a restarted node lists no block for its oldest slots](bug-W68-the-oldest-slots-were-empty.md)
+- [W69: a node that is given a set two minutes late denies its blocks](bug-W69-a-set-two-minutes-late.md)
+- [W71: a repeated publish was out of turn after a restart](bug-W71-a-repeated-publish-was-out-of-turn.md)
+- [W73: a node gathers a certificate for a proposer that a late set has removed](bug-W73-a-removed-proposer-was-certified.md)
+- [W74: a node forgot or ignored a set that its peers had named](bug-W74-a-named-set-is-forgotten.md)
+- [W75: signers that lacked the new set made a certificate](bug-W75-signers-of-an-earlier-set.md)
+- [W76: a block was called missing if its holder was not at its address](bug-W76-holders-off-their-address.md)
+- [W77: a new disk stretched its first set over expired ones](bug-W77-an-expired-set-is-stretched.md)
+- [W78: a follower that lacked a set called a true certificate forged](bug-W78-a-follower-judges-by-an-old-set.md)
+- [W79: a forked Python client gives another root's block](bug-W79-a-forked-python-client.md)
+- [W80: a reader beyond the memory limit](bug-W80-a-reader-beyond-the-memory-limit.md)
+- [W83: a reload takes a foreign epoch](bug-W83-a-reload-takes-a-foreign-epoch.md)
+- [W84: followers and nodes behind NAT did not hear of a set that they lacked](bug-W84-missed-sets-at-followers-and-behind-nat.md)
+- [W85: a paused node judged certificates of the slots that it had slept through](bug-W85-a-paused-node-judges-later-slots.md)
+- [W86: the last node to raise its retention called slots expired that it held](bug-W86-held-slots-called-expired.md)
+- [W88: a node that was away calls an expired block abandoned](bug-W88-a-node-that-was-away-calls-an-expired-block-abandoned.md)
+- [W89: a restarted sole validator calls expired blocks abandoned](bug-W89-a-restarted-sole-validator-calls-expired-blocks-abandoned.md)
+- [W90: a lying upstream gives a follower's reader another block](bug-W90-a-lying-upstream-gives-a-reader-another-block.md)
+- [W103: a Go stream that reached no node ate the start of its block](bug-W103-a-go-stream-eats-the-start-of-its-block.md)
+- [C29: slices used up the aliases, and every node aborted](bug-C29-slices-use-up-the-aliases.md)
+- [C30: a search for a certificate outlived its validator set](bug-C30-a-search-outlives-its-set.md)
+- [C31: a large buffer started a pool of threads](bug-C31-a-buffer-starts-threads.md)
+- [C32: a far header hung every node with a computed schedule](bug-C32-a-far-header-hangs-a-computed-schedule.md)
+- [C33: an entry that passed its check got the whole set refused](bug-C33-a-checked-entry-gets-its-set-refused.md)
+- [C34: a chain with short epochs halted at its 257th set](bug-C34-the-257th-set-halts-a-chain.md)
+- [C35: items that were sent ahead silenced their proposer](bug-C35-items-silence-a-waiting-proposer.md)
+- [C36: a waiting publish kept a restarted node from catching up](bug-C36-a-waiting-publish-held-back-dials.md)
+- [C37: a restarted node never ended reading lists on a busy chain](bug-C37-a-list-without-end.md)
+- [C38: concurrent transfers closed each other for ever](bug-C38-transfers-close-each-other.md)
+- [C39: a drain never ends, though it is safe](bug-C39-a-drain-never-ends.md)
+- [C40: a drain in a large set never asks enough validators](bug-C40-a-large-sets-drain.md)
+- [C41: a disk that dies during a drain blocks that node's next drain](bug-C41-a-dead-drain-blocks-the-next.md)
+- [C42: a new disk refuses the set in force](bug-C42-a-new-disk-refuses-the-set-in-force.md)
+- [C43: `roster change` added no epoch after a last slot](bug-C43-no-epoch-after-a-last-slot.md)
+- [C44: a liar's far header keeps a block on every disk for ever](bug-C44-a-liars-far-header.md)
+- [C45: a delayed sealed datagram got its honest sender banned](bug-C45-a-delayed-datagram-bans-its-sender.md)
+- [C46: liars' long receipts got a certificate's forwarder banned](bug-C46-long-receipts-ban-a-forwarder.md)
+- [C47: one liar keeps a follower unready for ever](bug-C47-headers-for-the-last-slot.md)
+- [C48: a keeper that replays one record keeps a node unready](bug-C48-a-replayed-pin-record.md)
+- [C49: a liar's records of pins stall a node](bug-C49-pin-records-stall-a-node.md)
+- [C50: a liar that says it drains keeps every block on disk](bug-C50-a-liar-drains-for-ever.md)
+- [C54: the read-only token keeps every block on disk](bug-C54-the-read-only-token-renewed-blocks.md)
+- [C55: crafted certificates](bug-C55-crafted-certificates.md)
+- [C56: a CometBFT validator stops for good after its sidecar's disk was full](bug-C56-cometbft-stops-at-a-full-disk.md)
+- [C57: a CometBFT chain stalls if a payload takes over 5 s](bug-C57-cometbft-stalls-on-slow-links.md)
+- [C58: a CometBFT validator cannot propose after its disk is replaced](bug-C58-cometbft-after-a-replaced-disk.md)
+- [C59: the manual's sample for old blocks ends a chain whose disk is full](bug-C59-the-sample-for-old-blocks.md)
+- [C61: read hangs at a silent node](bug-C61-read-hangs-at-a-silent-node.md)
+- [C62: a secret from a pipe](bug-C62-a-secret-from-a-pipe.md)
+- [C63: commands abort on full output](bug-C63-commands-abort-on-full-output.md)
+- [C64: a pin that cannot get a slot keeps a drain from ending](bug-C64-an-undated-pin-stalls-a-drain.md)
+- [C65: a spare that has confirmed nothing is never safe to wipe](bug-C65-a-spare-is-never-safe-to-wipe.md)
+- [C66: Go's `Stream` outlasts its deadline and its node](bug-C66-a-go-stream-outlasts-its-node.md)
+- [C67: CometBFT validators exit when they repair the same payload](bug-C67-two-writers-of-one-payload.md)
+- [C68: a withdrawn set halted a validator behind NAT](bug-C68-a-withdrawn-set-halts-a-node-behind-nat.md)
+- [C69: an emptied node of a fast chain waited for expired sets](bug-C69-waiting-for-expired-sets.md)
+- [C70: an equivocator's own list delayed a wiped node](bug-C70-an-equivocator-delays-readiness.md)
+- [C73: behind NAT, no header was given while 30% were offline](bug-C73-no-header-behind-nat.md)
+- [C74: a follower of a new set gave no header of any slot](bug-C74-no-header-at-a-new-sets-follower.md)
+- [C75: an outage halted a chain with rounds and spares](bug-C75-an-outage-halts-a-chain-with-spares.md)
+- [C76: a vote ended with its link](bug-C76-a-vote-ended-with-its-link.md)
+- [C77: a peer's takeover kept a restarted proposer from a later slot](bug-C77-a-gap-outlasted-its-slots.md)
+- [C78: a takeover in a false slot disqualified a witness for good](bug-C78-a-gap-that-ends-in-a-false-slot.md)
+- [C79: beside a spare, each told block waited for a tick](bug-C79-a-vote-waited-for-a-tick.md)
+- [C80: one oversized header withholds the list of a live slot](bug-C80-one-oversized-header-withholds-the-list-of-a-live-slot.md)
+- [C81: a standby ignores its upload ceiling](bug-C81-a-standby-ignores-its-upload-ceiling.md)
+- [C90: a Go stream waited to close its source](bug-C90-a-go-stream-waits-to-close-its-source.md)
+- [M25: validators that keep only their lanes never sign a certificate](bug-M25-a-lane-never-signed.md)
+- [M26: validators that hold a block as a copy never sign its certificate](bug-M26-a-copy-never-signed.md)
+- [M27: a fast chain's block gets no receipts within its ten minutes](bug-M27-no-receipts-on-a-fast-chain.md)
+- [O1: a founder's spare displaced the active process](bug-O1-a-founders-spare-took-over.md)
+- [O2: the doctor fails before an upgrade](bug-O2-the-doctor-fails-before-an-upgrade.md)
+- [O3: the space of one proposer](bug-O3-the-space-of-one-proposer.md)
+- [O4: a long stream in short slots ended with `disk_failed`](bug-O4-a-long-stream-lost-its-reservation.md)
+- [O5: items sent ahead again](bug-O5-items-sent-ahead-again.md)
+- [O6: after a restart, live supplies used up the room for old blocks](bug-O6-live-supplies-take-room-after-a-restart.md)
+- [O7: a block that was supplied as it arrived was stored twice](bug-O7-a-block-is-stored-twice.md)
+- [O8: a node wrote into another key's directory](bug-O8-a-write-into-another-keys-directory.md)
+- [O9: a full disk stopped a first start](bug-O9-a-full-disk-stops-a-first-start.md)
+- [O10: a restarted node with no descriptors could not save](bug-O10-no-descriptors-after-a-restart.md)
+- [O11: a large stake](bug-O11-a-large-stake.md)
+- [O13: a variable within a path](bug-O13-a-variable-within-a-path.md)
+- [O14: bytes that are no key](bug-O14-bytes-that-are-no-key.md)
+- [O15: a misspelt log level](bug-O15-a-misspelt-log-level.md)
+- [O17: the Python client refuses the node's own certificate](bug-O17-python-refuses-the-nodes-certificate.md)
+- [O18: the DAG example cannot run again after its nodes restart](bug-O18-the-dag-example-after-a-restart.md)
+- [O19: Python's `read_stream` raises `TimeoutError` for a silent node](bug-O19-a-silent-node-is-no-connection-error.md)
+- [O20: Go's `Follow` ends at a proxy's 504](bug-O20-follow-ends-at-a-proxys-504.md)
+- [O21: a waiting reader is closed as idle](bug-O21-a-waiting-reader-is-closed-as-idle.md)
+- [O22: Python's `read_stream` mangles a key in base64](bug-O22-a-key-in-base64.md)
+- [O24: an equivocation from the python client](bug-O24-an-equivocation-from-the-python-client.md)
+- [O25: readers that are gone keep their places](bug-O25-readers-that-are-gone-keep-their-places.md)
+- [O26: a link to nowhere](bug-O26-a-link-to-nowhere.md)
+- [O27: Go's `Stream` of a block that was too large used up its slot](bug-O27-a-go-stream-hides-its-length.md)
+- [O28: a short stall made `/header` say 503](bug-O28-503-after-a-stall.md)
+- [X8: a test failed in CI, and its message was lost (open)](bug-X8-a-failure-without-a-message.md)
