@@ -6,7 +6,9 @@
 
 **Cause.** Lane-mates copied the previous block's seeds to a returning node, ahead of their relays of the new block. The proposer also gave its last seeds to entries that had only just connected.
 
-**Fix.** A late lane-mate gets no copies of a block that is past its deadline and would run into the next. After 1.5 s a proposer prefers entries that were linked a second before the block began. Neither change was enough alone: they left 4 and 3 pairs late. Together they leave 2, which passes narrowly. On 8 fresh paired seeds the late pairs fell from 23 to 11, and the runs that broke P2a from 4 to 2. The slowest still takes 2.15 s, so the known issue of short pauses stays.
+**Fix.** A late lane-mate gets no copies of a block that is past its deadline and would run into the next. Once the next has begun, such a block counts as old if only latecomers ask for it. In a full mesh, after 0.6 s, a proposer prefers entries that were linked a second before the block began. One pair is still late, at 2.014 s, so the known issue of short pauses stays.
+
+**What failed.** A first version lacked the second rule, and began the third after 1.5 s. On 8 fresh paired seeds it cut the late pairs from 23 to 11, but it left three late in `M5-catching-up-with-short-pauses`, which now has none.
 
 **Test.** `faults/live-blocks-with-short-pauses`, which failed before.
 

@@ -90,6 +90,17 @@ fn has_overstayed(transfer: &Transfer, now: Time, env: &Env) -> bool {
         && env.stock.chunks(transfer.id().root).len() >= transfer.held().layout().k()
 }
 
+/// Whether a live block is asked for only by peers that connected after its deadline. They are catching up, and
+/// must not hold up the next block.
+fn serves_only_latecomers(transfer: &Transfer, now: Time, env: &Env) -> bool {
+    let deadline = now.before(transfer.age(now)) + super::scheduler::DEADLINE;
+    transfer.is_live()
+        && transfer.is_in_the_way(now, env)
+        && !(transfer.is_spreading() || transfer.is_rationing())
+        && transfer.askers().next().is_some()
+        && transfer.askers().all(|peer| env.peers.links.is_newer(peer, deadline))
+}
+
 struct Entry {
     /// True if the scheduler must look at it.
     is_changed: bool,
@@ -501,6 +512,11 @@ impl Memory {
                 if is_over {
                     transfer.retire(cx);
                 }
+            } else if Some(transfer.id().slot) < newest
+                && !is_overloaded
+                && serves_only_latecomers(transfer, now, env)
+            {
+                transfer.retire(cx);
             } else if transfer.is_live() {
                 // A proposer that was cut off goes on trying, since nobody else has its block.
                 let stay = match transfer.is_spreading() {

@@ -36,8 +36,8 @@ const PRESSED_AFTER: Duration = Duration::from_millis(1500);
 const LAST_PART: u32 = 7;
 /// Doubt counts for this share then. A near entry soon has many seeds that are only on their way.
 const LAST_DOUBT: f64 = 0.125;
-/// Nor has such a block time for an entry that connected during it, or this shortly before. That may have just
-/// started, and not yet reach its lane.
+/// In a full mesh, an entry that connected during a block or this shortly before has been away, and may not yet
+/// reach its lane. Once monitors have spoken for the others, those are preferred.
 const JOINING: Duration = Duration::from_secs(1);
 /// Where uplink is scarcer than this, near entries have no room for more than their share of those seeds.
 const MAX_SCARCITY: f64 = 0.5;
@@ -379,7 +379,8 @@ impl Seeder {
             !self.is_short || link.rtt().is_none_or(|rtt| waited > rtt + REPORT_TIME)
         };
         let is_too_new = self.is_block
-            && now - self.started_at > PRESSED_AFTER
+            && now - self.started_at > millis(self.tuning.monitor_ms)
+            && contacts.is_full_mesh()
             && peers.links.is_newer(peer, self.started_at.before(JOINING));
         if peers.scores.is_avoided(now, peer) || !contacts.is_core(peer) {
             Tier::Poor

@@ -45,18 +45,25 @@ impl Transfer {
         }
     }
 
-    /// A lane-mate that comes late is copied the seeds, unless the block is past its deadline and would run into
-    /// the next one. Copies go before all relays, so they would hold that up. The mate then asks for what it lacks.
-    /// Where blocks are too long for the deadline, or slots are shorter, they overlap anyway.
-    pub fn on_link_up(&mut self, cx: &mut Cx, peer: PeerId, env: &Env) {
-        let is_mate = |live: &Live| live.epoch.lanes().lane_of(peer) == Some(live.my_lane);
-        let (age, takes) = (self.age(cx.now), time_at(self, pace(env)));
-        let is_in_the_way = age > DEADLINE
+    /// True if a finished block is past its deadline, and sending it now would run into the next one. Where blocks
+    /// are too long for the deadline, or slots are shorter, they overlap anyway.
+    pub fn is_in_the_way(&self, now: Time, env: &Env) -> bool {
+        let (age, takes) = (self.age(now), time_at(self, pace(env)));
+        age > DEADLINE
             && self.held.has_verdict()
             && self.label.is_block()
             && takes <= DEADLINE
-            && (DEADLINE..age + takes).contains(&env.peers.members.slot_duration());
-        if self.feeds.has_seeds() && !is_in_the_way && self.live.as_ref().is_some_and(is_mate) {
+            && (DEADLINE..age + takes).contains(&env.peers.members.slot_duration())
+    }
+
+    /// A lane-mate that comes late is copied the seeds, unless the block is in the way: copies go before all
+    /// relays. The mate then asks for what it lacks.
+    pub fn on_link_up(&mut self, cx: &mut Cx, peer: PeerId, env: &Env) {
+        let is_mate = |live: &Live| live.epoch.lanes().lane_of(peer) == Some(live.my_lane);
+        if self.feeds.has_seeds()
+            && self.live.as_ref().is_some_and(is_mate)
+            && !self.is_in_the_way(cx.now, env)
+        {
             self.open_copy(cx, peer);
         }
     }
