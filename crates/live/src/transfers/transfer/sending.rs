@@ -47,9 +47,11 @@ impl Transfer {
 
     /// True if a finished block is past its deadline, and sending it now would run into the next one. Where blocks
     /// are too long for the deadline, or slots are shorter, they overlap anyway.
+    /// Slots of twice the deadline leave pauses in which to catch up, and are left alone.
     pub fn is_in_the_way(&self, now: Time, env: &Env) -> bool {
         let (age, takes) = (self.age(now), time_at(self, pace(env)));
         age > DEADLINE
+            && env.peers.members.slot_duration() < 2 * DEADLINE
             && self.held.has_verdict()
             && self.label.is_block()
             && takes <= DEADLINE
