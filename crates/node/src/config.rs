@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -207,11 +207,15 @@ pub struct RosterFile {
 impl RosterFile {
     /// Reads and checks a roster.
     pub fn load(path: &Path) -> Result<Self, FileError> {
+        Self::load_with(path, read_text)
+    }
+
+    pub(crate) fn load_with(path: &Path, read: Reader) -> Result<Self, FileError> {
         if !path.try_exists().unwrap_or(true) {
             let problem = "there is no such file; put the network's roster here, or set `roster`";
             return Err(FileError::new(path, problem));
         }
-        let text = read_text(path)?;
+        let text = read(path)?;
         end_marks::check(&text).map_err(|problem| FileError::new(path, problem))?;
         let roster: Self = parse_toml(path, &text)?;
         roster.check().map_err(|problem| FileError::new(path, problem))?;
@@ -272,20 +276,27 @@ pub fn resolve(folder: &Path, path: &Path) -> Result<PathBuf, FileError> {
             refuse("it may mean the home, or the folder that is named ~")
         }
         (_, Ok(rest)) => match std::env::home_dir().filter(|home| home.is_absolute()) {
+            Some(home) if has_variable(&home, rest) => refuse("variables are not expanded here"),
             Some(home) => Ok(home.join(rest)),
             None => refuse("this user has no home for the ~"),
         },
         (Some(b'~'), _) => refuse("only ~/ is expanded, and not ~NAME"),
         (Some(b'$' | b'%'), _) => refuse("variables are not expanded here"),
-        _ if has_variable(path) && !literal.exists() => refuse("variables are not expanded here"),
+        _ if has_variable(folder, path) => refuse("variables are not expanded here"),
         _ => Ok(literal),
     }
 }
 
-/// True if the path has `$NAME`, `${NAME}` or `$(NAME)` anywhere.
-fn has_variable(path: &Path) -> bool {
-    let mut pairs = path.as_os_str().as_encoded_bytes().windows(2);
-    pairs.any(|it| it[0] == b'$' && (it[1].is_ascii_alphabetic() || b"_{(".contains(&it[1])))
+/// True if the path has `$NAME`, `${NAME}` or `$(NAME)` in a name that does not exist below `folder`. A `$`
+/// right after a leading `./` is literal.
+fn has_variable(folder: &Path, path: &Path) -> bool {
+    let begins_one =
+        |it: &[u8]| it[0] == b'$' && (it[1].is_ascii_alphabetic() || b"_{(".contains(&it[1]));
+    path.ancestors().take_while(|part| !folder.join(part).exists()).any(|part| {
+        let name = part.file_name().unwrap_or_default().as_encoded_bytes();
+        let is_literal = part.parent() == Some(Path::new(".")) && name.starts_with(b"$");
+        !is_literal && name.windows(2).any(begins_one)
+    })
 }
 
 /// Few enough digits to read aloud. They show mistakes, and are no proof against an enemy.
@@ -330,15 +341,22 @@ pub fn read_token(path: &Path) -> Result<String, FileError> {
     Ok(token)
 }
 
-/// A pipe gives its secret once, and a second read would wait for ever. So the process remembers it.
-pub(crate) fn read_secret(path: &Path) -> Result<String, FileError> {
+/// The last secret that each pipe gave.
+fn piped() -> MutexGuard<'static, BTreeMap<PathBuf, String>> {
     static PIPED: Mutex<BTreeMap<PathBuf, String>> = Mutex::new(BTreeMap::new());
-    let piped = || PIPED.lock().unwrap_or_else(PoisonError::into_inner);
+    PIPED.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// A pipe may give its secret once, and a second read would wait for ever. So the process remembers it.
+pub(crate) fn read_secret(path: &Path) -> Result<String, FileError> {
+    let remembered = if path.is_file() { None } else { piped().get(path).cloned() };
+    remembered.map_or_else(|| read_fresh_secret(path, read_text), Ok)
+}
+
+/// Reads a secret even if one is remembered.
+pub(crate) fn read_fresh_secret(path: &Path, read: Reader) -> Result<String, FileError> {
     let is_pipe = !path.is_file();
-    if let Some(secret) = piped().get(path).filter(|_| is_pipe) {
-        return Ok(secret.clone());
-    }
-    let text = read_text(path)?;
+    let text = read(path)?;
     if !permissions::is_private(path) {
         let problem = "other users can read this secret; run chmod 600 on it, or in Kubernetes \
                        mount it with defaultMode 0440 and an fsGroup";
@@ -352,7 +370,19 @@ pub(crate) fn read_secret(path: &Path) -> Result<String, FileError> {
 
 /// Reads a file of UTF-8, without any byte-order mark.
 pub fn read_text(path: &Path) -> Result<String, FileError> {
-    let text = fs::read_to_string(path).map_err(|error| {
+    text_of(path, fs::read_to_string(path))
+}
+
+/// Does as [`read_text`], at a reload: it waits only a few seconds for a pipe.
+pub fn read_text_again(path: &Path) -> Result<String, FileError> {
+    text_of(path, files::read_again(path))
+}
+
+/// [`read_text`] or [`read_text_again`].
+type Reader = fn(&Path) -> Result<String, FileError>;
+
+fn text_of(path: &Path, read: io::Result<String>) -> Result<String, FileError> {
+    let text = read.map_err(|error| {
         let advice = match error.kind() {
             io::ErrorKind::PermissionDenied => "run as the user who owns it",
             io::ErrorKind::InvalidData => "save it as UTF-8",

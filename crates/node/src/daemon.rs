@@ -268,7 +268,7 @@ async fn reload_followers(node: &Node, in_use: &mut ConfigFile, file: &ConfigFil
 /// but of what the node runs with.
 async fn reload(node: &Node, path: &Path) -> Result<(), Box<dyn std::error::Error>> {
     let (path, prints) = (path.to_owned(), node.status().await?.roster);
-    let mut roster = apart(move || RosterFile::load(&path)).await??;
+    let mut roster = apart(move || RosterFile::load_with(&path, config::read_text_again)).await??;
     let limit = std::mem::replace(&mut roster.max_block_bytes, node.max_block_bytes());
     let roster = Arc::new(roster);
     let oldest = prints.epochs.first().map_or(0, |epoch| epoch.first_slot);

@@ -1,12 +1,16 @@
-//! Writing an operator's files so that a power cut leaves each as it was, or whole.
+//! Reading an operator's files again, and writing them so that a power cut leaves each as it was, or whole.
 //!
 //! The bytes go to a new file beside the one that is named. That is synced and given the name, and
 //! then the folder is synced.
 
 use std::fs::{self, File, OpenOptions};
-use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+/// How long a reload waits for a pipe's writer, and how often it looks.
+const PIPE_PATIENCE: (Duration, Duration) = (Duration::from_secs(5), Duration::from_millis(2));
 
 /// Makes or replaces a file. One that exists keeps its mode and, if that is allowed, its owner. A
 /// symbolic link is followed.
@@ -55,6 +59,25 @@ pub fn sync(path: &Path) -> io::Result<()> {
     }
     File::open(path)?.sync_all()?;
     sync_folder_of(&fs::canonicalize(path)?)
+}
+
+/// Reads a file while the node runs. A pipe may have given all that it had, so the wait for one ends.
+pub fn read_again(path: &Path) -> io::Result<String> {
+    if !fs::metadata(path)?.file_type().is_fifo() {
+        return fs::read_to_string(path);
+    }
+    let flags = rustix::fs::OFlags::NONBLOCK.bits().cast_signed();
+    let mut pipe = OpenOptions::new().read(true).custom_flags(flags).open(path)?;
+    let (mut bytes, start) = (Vec::new(), Instant::now());
+    while start.elapsed() < PIPE_PATIENCE.0 {
+        match pipe.read_to_end(&mut bytes) {
+            // A pipe also seems to end before its writer has come.
+            Ok(_) if !bytes.is_empty() => return io::read_to_string(&bytes[..]),
+            Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
+            _ => std::thread::sleep(PIPE_PATIENCE.1),
+        }
+    }
+    Err(io::Error::new(io::ErrorKind::TimedOut, "nobody wrote it to this pipe again"))
 }
 
 fn write_beside(

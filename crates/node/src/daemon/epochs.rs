@@ -15,19 +15,24 @@ use crate::validators::ValidatorSet;
 /// So many of the newest sets that only the disk has are compared. A large one takes a second to read.
 const MAX_READ_SETS: usize = 32;
 
-/// Refuses a file that contradicts a set on the disk, or that has nothing in common with the node's sets.
+/// Refuses what may be another network's file. The newest epoch that both have decides, since an earlier
+/// one may be a mistake that a later one has mended. Without such an epoch, they must share a validator.
 pub async fn check_network(node: &Node, sets: &[ValidatorSet]) -> Result<(), Box<dyn Error>> {
-    let (mut is_related, mut read) = (false, 0);
+    let mut read = 0;
     for set in sets.iter().rev() {
         let slot = set.first_slot;
+        let judge_by = |own: &ValidatorSet| match own.matches(set) {
+            true => Ok(()),
+            false => Err(Mismatch::Differs(slot).into()),
+        };
+        if let Some(used) = node.ask(move |driver| driver.addresses.set(slot).cloned()).await? {
+            return judge_by(&used);
+        }
         let Some(store) = node.ask(move |driver| driver.store_of_set(slot)).await? else {
             continue;
         };
         if let Kept::Intact(kept) = apart(move || kept_sets::read(store.epochs(), slot)).await? {
-            if !kept.matches(set) {
-                return Err(Mismatch::Differs(slot).into());
-            }
-            is_related = true;
+            return judge_by(&kept);
         }
         read += 1;
         if read == MAX_READ_SETS {
@@ -36,7 +41,7 @@ pub async fn check_network(node: &Node, sets: &[ValidatorSet]) -> Result<(), Box
     }
     let held = node.ask(|driver| Vec::from_iter(driver.addresses.unexpired())).await?;
     let known = BTreeSet::from_iter(held.iter().flat_map(|set| keys(set)));
-    if is_related || sets.iter().flat_map(keys).any(|key| known.contains(&key)) {
+    if sets.iter().flat_map(keys).any(|key| known.contains(&key)) {
         return Ok(());
     }
     Err("the roster has no epoch and no validator in common with this node's; fetch this network's"

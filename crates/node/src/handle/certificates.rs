@@ -128,14 +128,28 @@ impl Node {
     /// Checks a certificate against this node's validator set for its slot. It gives [`Error::CatchingUp`]
     /// until peers have named that set too, unless the set names its last slot.
     pub async fn verify_certificate(&self, certificate: AnyCertificate) -> Result<Verified, Error> {
-        let slot = certificate.header().slot;
+        self.await_set(certificate.header().slot).await?;
+        self.verify_at_once(certificate).await
+    }
+
+    /// Waits a moment for peers to name a slot's set.
+    pub(crate) async fn await_set(&self, slot: Slot) -> Result<(), Error> {
         let deadline = Instant::now() + SET_PATIENCE;
-        let (chain, epoch) = loop {
+        loop {
             match self.ask(move |driver| known_set(driver, slot)).await? {
                 Err(Error::CatchingUp) if Instant::now() < deadline => sleep(POLL_GAP).await,
-                known => break known?,
+                known => return known.map(drop),
             }
-        };
+        }
+    }
+
+    /// Checks a certificate, and does not wait for peers to name its set.
+    pub(crate) async fn verify_at_once(
+        &self,
+        certificate: AnyCertificate,
+    ) -> Result<Verified, Error> {
+        let slot = certificate.header().slot;
+        let (chain, epoch) = self.ask(move |driver| known_set(driver, slot)).await??;
         self.unattended(async move |node| {
             let permit = permit(&node.0.jobs.reading).await;
             Ok(run_blocking(&permit, move || Verified::of(&certificate, &chain, &epoch)).await??)

@@ -20,6 +20,7 @@ use super::connections::Connection;
 use super::failure::Failure;
 use super::memory::Turn;
 use super::model::Problem;
+use crate::error::Error;
 use crate::handle::{Node, Verified};
 use crate::validators::MAX_VALIDATORS;
 
@@ -125,8 +126,16 @@ pub async fn verify_certificate(
     let format = encoding?.format;
     let too_large = |_| Failure::bad_request(format!("send {MAX_BYTES} bytes at most"));
     let (bytes, _hold) = uploads.receive(body, client, MAX_BYTES, Turn::First, too_large).await?;
+    let (certificate, room) = decoder.decode(bytes.clone(), format).await?;
+    let slot = certificate.header().slot;
+    match node.verify_at_once(certificate).await {
+        Err(Error::CatchingUp) => drop(room),
+        verdict => return Ok(Json(verdict?)),
+    }
+    // Only the body waits for peers, so that other certificates can be decoded meanwhile.
+    node.await_set(slot).await?;
     let (certificate, _room) = decoder.decode(bytes, format).await?;
-    Ok(Json(node.verify_certificate(certificate).await?))
+    Ok(Json(node.verify_at_once(certificate).await?))
 }
 
 /// Decodes certificates one at a time, off the API's thread. A certificate may come from a liar, and a few

@@ -10,7 +10,9 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::TlsAcceptor;
 
 use super::locked;
-use crate::config::{ConfigFile, FileError, read_secret, read_text};
+use crate::config::{
+    ConfigFile, FileError, read_fresh_secret, read_secret, read_text, read_text_again,
+};
 use crate::start_error::StartError;
 
 /// A certificate chain and its key, from PEM files. Clones share them.
@@ -35,13 +37,19 @@ impl ConfigFile {
 impl Tls {
     /// Reads the files. The server's own certificate comes first in its chain.
     pub fn load(cert_file: &Path, key_file: &Path) -> Result<Self, FileError> {
-        let config = Arc::new(Mutex::new(read(cert_file, key_file)?));
+        let (chain, key) = (read_certificates(cert_file)?, read_secret(key_file)?);
+        let config = Arc::new(Mutex::new(pair((cert_file, chain), (key_file, &key))?));
         Ok(Self { cert_file: cert_file.into(), key_file: key_file.into(), config })
     }
 
     /// Reads them again, for new connections. If that fails, the old certificate stays in use.
     pub fn reload(&self) -> Result<(), FileError> {
-        let config = read(&self.cert_file, &self.key_file)?;
+        let Self { cert_file, key_file, .. } = self;
+        let chain = parse_certificates(cert_file, &read_text_again(cert_file)?)?;
+        let with = |key: String| pair((cert_file, chain.clone()), (key_file, &key));
+        // A pipe is asked again only if its last key does not suit.
+        let config = with(read_secret(key_file)?)
+            .or_else(|_| with(read_fresh_secret(key_file, read_text_again)?))?;
         *locked(&self.config) = config;
         Ok(())
     }
@@ -53,15 +61,20 @@ impl Tls {
 
 /// Reads a PEM file that has one certificate or more.
 pub fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, FileError> {
-    let text = read_text(path)?;
+    parse_certificates(path, &read_text(path)?)
+}
+
+fn parse_certificates(path: &Path, text: &str) -> Result<Vec<CertificateDer<'static>>, FileError> {
     let all: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(text.as_bytes()).collect();
     let problem = "it has no certificate; give a PEM file with a BEGIN CERTIFICATE";
     all.ok().filter(|all| !all.is_empty()).ok_or_else(|| FileError::new(path, problem))
 }
 
-fn read(cert_file: &Path, key_file: &Path) -> Result<Arc<ServerConfig>, FileError> {
-    let chain = read_certificates(cert_file)?;
-    let key = PrivateKeyDer::from_pem_slice(read_secret(key_file)?.as_bytes()).map_err(|_| {
+fn pair(
+    (cert_file, chain): (&Path, Vec<CertificateDer<'static>>),
+    (key_file, key): (&Path, &str),
+) -> Result<Arc<ServerConfig>, FileError> {
+    let key = PrivateKeyDer::from_pem_slice(key.as_bytes()).map_err(|_| {
         FileError::new(key_file, "it has no private key; give one in PEM, with no passphrase")
     })?;
     #[allow(deprecated, reason = "it lacks post-quantum keys, which would take a second library")]

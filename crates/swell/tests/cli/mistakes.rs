@@ -103,3 +103,51 @@ fn items_that_went_ahead_before_take_no_room() {
     network.succeeds("ahead one --slot 1 @0");
     network.fails("ahead other --slot 1 @0", "1000000");
 }
+
+#[test]
+fn a_variable_after_the_home_is_refused() {
+    let network = Network::empty();
+    let mut join = network.command("join --behind-nat --out ~/swell/$HOSTNAME");
+    let said = join.env("HOME", network.path("")).output().unwrap().stderr;
+    assert!(String::from_utf8_lossy(&said).contains("not expanded"));
+}
+
+#[test]
+fn a_new_folder_may_be_in_one_whose_name_has_a_dollar() {
+    let network = Network::empty();
+    fs::create_dir(network.path("vol$a")).unwrap();
+    network.succeeds("join --behind-nat --out ./vol$a/new");
+    network.succeeds("join --behind-nat --out ./$literal/new");
+    network.fails("join --behind-nat --out ./vol$a/$USER", "not expanded");
+}
+
+#[test]
+fn certificates_that_each_fill_the_memory_wait_for_their_set_side_by_side() {
+    let network = Network::init(2, "--slot-ms 3600000 --schedule 0");
+    let running = network.start(0..2);
+    fs::write(network.path("block"), "a block").unwrap();
+    let answer = network.succeeds("publish block --json --wait --timeout-ms 60000 @0");
+    let mut certificate = serde_json::from_str::<Value>(&answer).unwrap()["certificate"].take();
+    certificate["header"]["slot"] = json!(1_000_000_000);
+    network.succeeds("roster change net/roster.toml --at-slot 5000");
+    running[0].signal(rustix::process::Signal::HUP);
+    let verify = |text: &str| network.post(1, "/v1/certificates/verify", text);
+    crate::common::eventually("the doubt", || {
+        let status = verify(&certificate.to_string());
+        assert_ne!(status, 400, "{certificate}");
+        status == 503
+    });
+    certificate["receipts"][0]["chunks"] = json!([[65_535, 65_536]]);
+    certificate["receipts"] = vec![certificate["receipts"][0].take(); 5_001].into();
+    let crafted = certificate.to_string();
+    let mut ends = std::thread::scope(|scope| {
+        let call = || {
+            assert_eq!(verify(&crafted), 503);
+            std::time::Instant::now()
+        };
+        [(); 5].map(|()| scope.spawn(call)).map(|it| it.join().unwrap())
+    });
+    ends.sort();
+    // Each waits for 2 s. If they took turns at that, no two would end so close together.
+    assert!(ends.windows(2).any(|it| (it[1] - it[0]).as_millis() < 1500), "{ends:?}");
+}

@@ -85,3 +85,28 @@ fn no_cut_of_a_roster_changes_a_later_epoch_but_an_edit_may() {
         assert_eq!(RosterFile::load(&cut).unwrap().epochs[1].validators[1].stake, 5);
     }
 }
+
+#[test]
+fn an_expired_epoch_that_differs_refuses_no_roster_that_has_a_later_one_of_the_nodes() {
+    let (network, running) = start(5);
+    let mut slots = 2..;
+    eventually("the first epoch expires", || {
+        network.post(0, &format!("/v1/slots/{}", slots.next().unwrap()), "");
+        epochs(&network) == [5]
+    });
+    network.edit_roster(|roster| roster.epochs[0].seed = [7; 32]);
+    network.succeeds("roster change net/roster.toml --at-slot 9000");
+    running.signal(Signal::HUP);
+    let logged = || fs::read_to_string(network.path("log")).unwrap();
+    eventually("the reload", || logged().contains("reloaded"));
+    assert_eq!(epochs(&network), [5, 9000], "{}", logged());
+}
+
+#[test]
+fn a_reload_ends_though_nobody_writes_to_the_rosters_pipe() {
+    let (network, running) = start(50);
+    let path = network.path("net/roster.toml");
+    fs::remove_file(&path).unwrap();
+    crate::sets::make_pipe(&path);
+    assert_refused(&network, &running, 60);
+}

@@ -133,3 +133,23 @@ fn readers_and_silent_strangers_leave_the_chain_its_share() {
     network.succeeds(&format!("status {https} --ca-file tls.crt {FULL}"));
     eventually("the end of their handshakes", || network.status(0).counters.shed["idle"] == 100);
 }
+
+#[test]
+fn a_renewed_key_is_taken_from_a_pipe() {
+    let network = Network::init(1, "--told-slots");
+    crate::sets::make_pipe(&network.path("tls.key"));
+    let renew = || {
+        certify(&network, "new", "");
+        fs::copy(network.path("new.crt"), network.path("tls.crt")).unwrap();
+        let (pipe, key) = (network.path("tls.key"), fs::read(network.path("new.key")).unwrap());
+        std::thread::spawn(|| fs::write(pipe, key));
+    };
+    renew();
+    let running = start(&network);
+    renew();
+    running.signal(Signal::HUP);
+    let logged = || fs::read_to_string(network.path("log")).unwrap();
+    eventually("the reload", || logged().contains("reloaded"));
+    let port = network.port + 9;
+    network.succeeds(&format!("status --api https://localhost:{port} --ca-file tls.crt {FULL}"));
+}

@@ -38,7 +38,7 @@ fn give(network: &Network, epoch: &EpochFile) -> u16 {
     status_of(post(network, "/v1/epochs", &serde_json::to_vec(epoch).unwrap()))
 }
 
-fn make_pipe(path: &std::path::Path) {
+pub fn make_pipe(path: &std::path::Path) {
     let made = std::process::Command::new("mkfifo").args(["-m", "600"]).arg(path).status();
     assert!(made.unwrap().success());
 }
