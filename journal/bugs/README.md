@@ -826,6 +826,9 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [C79: beside a spare, each told block waited for a tick](bug-C79-a-vote-waited-for-a-tick.md)
 - [C80: one oversized header withholds the list of a live slot](bug-C80-one-oversized-header-withholds-the-list-of-a-live-slot.md)
 - [C81: a standby ignores its upload ceiling](bug-C81-a-standby-ignores-its-upload-ceiling.md)
+- [C84: an expired conflict fails every reload](bug-C84-an-expired-conflict-fails-every-reload.md)
+- [C85: certificates of a far slot hold up true ones](bug-C85-certificates-of-a-far-slot-hold-up-true-ones.md)
+- [C86: a roster from a pipe ends all reloads](bug-C86-a-roster-from-a-pipe-ends-all-reloads.md)
 - [C90: a Go stream waited to close its source](bug-C90-a-go-stream-waits-to-close-its-source.md)
 - [M25: validators that keep only their lanes never sign a certificate](bug-M25-a-lane-never-signed.md)
 - [M26: validators that hold a block as a copy never sign its certificate](bug-M26-a-copy-never-signed.md)
@@ -855,4 +858,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [O26: a link to nowhere](bug-O26-a-link-to-nowhere.md)
 - [O27: Go's `Stream` of a block that was too large used up its slot](bug-O27-a-go-stream-hides-its-length.md)
 - [O28: a short stall made `/header` say 503](bug-O28-503-after-a-stall.md)
+- [O29: a folder with a dollar after a wipe](bug-O29-a-folder-with-a-dollar-after-a-wipe.md)
+- [O30: a variable after the home](bug-O30-a-variable-after-the-home.md)
+- [O31: a renewed key from a pipe](bug-O31-a-renewed-key-from-a-pipe.md)
 - [X8: a test failed in CI, and its message was lost (open)](bug-X8-a-failure-without-a-message.md)
