@@ -120,8 +120,9 @@ impl Facts<'_> {
     }
 
     /// True if the signing rule makes a block's proposer give up its slot. By the clock, its earlier process could
-    /// have signed that slot, and its disk is not the one that it had. Two proposers keep their turns: one
-    /// that starts in slot 0 before its key has signed, and a set's only validator that has never had peers.
+    /// have signed that slot, and its disk is not the one that it had, or a witness of that process may be silent.
+    /// Two proposers keep their turns: one that starts in slot 0 before its key has signed, and a set's only
+    /// validator that has never had peers. Silence is no excuse while over a third of the stake is down.
     fn is_lost_to_restart(&self, block: usize) -> bool {
         let (plan, planned) = (self.plan, &self.plan.blocks[block]);
         let (life, start_s) = (&self.lives[planned.proposer], self.publishes[block].start_s);
@@ -138,8 +139,14 @@ impl Facts<'_> {
         let is_launch = shown_s < plan.slot_start(1).as_secs_f64() && !has_signed;
         let mut sets = plan.epochs.iter().filter(|it| it.first_slot <= planned.slot);
         let is_alone = sets.all(|it| it.members == [planned.proposer]);
+        let members = plan.members(planned.slot);
+        let answers = |&v: &usize| self.honest[v] && self.lives[v].live(restart_s, start_s);
+        let stake = |&v: &usize| u128::from(plan.validators[v].stake);
+        let down = members.iter().filter(|&&v| !self.lives[v].live(start_s, start_s));
+        let lacks_witness = !members.iter().all(answers)
+            && 3 * down.map(stake).sum::<u128>() <= members.iter().map(stake).sum::<u128>();
         earliest.as_secs_f64() <= shown_s
-            && life.damage.contains(&restart_s)
+            && (life.damage.contains(&restart_s) || lacks_witness)
             && !is_launch
             && !is_alone
     }

@@ -177,3 +177,17 @@ fn no_turn_is_lost_by_a_start_in_slot_0_or_by_a_validator_that_has_never_had_pee
         assert_eq!(script.is_excused(), has_had_peers);
     }
 }
+
+#[test]
+fn a_turn_that_is_lost_on_a_kept_disk_is_excused_only_beside_a_silent_minority() {
+    for (stopped, is_excused) in [(0, false), (1, true), (2, false)] {
+        let mut script = Script::unsigned(6.0, DiskState::Kept, Some(14.0));
+        for (v, validator) in script.run.plan.validators.iter_mut().enumerate() {
+            validator.stake = if v == 2 { 1000 } else { 1 };
+        }
+        for v in 1..=stopped {
+            script.bounce(11.5, v, DiskState::Kept);
+        }
+        assert_eq!(script.is_excused(), is_excused, "{stopped} stopped");
+    }
+}
