@@ -3,7 +3,7 @@
 use super::Facts;
 use super::floor::Floors;
 use crate::plan::Link;
-use crate::scenario::Slots;
+use crate::scenario::{Behaviour, Slots};
 
 /// A validator counts for a block if it is live from this long before the publish...
 pub(crate) const LIVE_BEFORE_S: f64 = 6.0;
@@ -140,7 +140,11 @@ impl Facts<'_> {
         let mut sets = plan.epochs.iter().filter(|it| it.first_slot <= planned.slot);
         let is_alone = sets.all(|it| it.members == [planned.proposer]);
         let members = plan.members(planned.slot);
-        let answers = |&v: &usize| self.honest[v] && self.lives[v].live(restart_s, start_s);
+        let answers = |&v: &usize| {
+            let lie = plan.validators[v].adversary.as_ref().map(|it| it.behaviour);
+            !matches!(lie, Some(Behaviour::FalseEvidence | Behaviour::StaleSlots))
+                && self.lives[v].during(restart_s, start_s).any(|it| it.is_live())
+        };
         let stake = |&v: &usize| u128::from(plan.validators[v].stake);
         let down = members.iter().filter(|&&v| !self.lives[v].live(start_s, start_s));
         let lacks_witness = !members.iter().all(answers)

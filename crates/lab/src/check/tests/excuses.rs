@@ -1,6 +1,7 @@
 //! Neither a refusal nor a wrong clock excuses more than the promises allow.
 
 use super::*;
+use crate::plan::{Adversary, Behaviour};
 
 impl Script {
     fn refuse(&mut self, t_s: f64, node: usize) -> &mut Self {
@@ -186,8 +187,17 @@ fn a_turn_that_is_lost_on_a_kept_disk_is_excused_only_beside_a_silent_minority()
             validator.stake = if v == 2 { 1000 } else { 1 };
         }
         for v in 1..=stopped {
-            script.bounce(11.5, v, DiskState::Kept);
+            script.add(4.0, v, Event::Applied { action: Action::Kill });
         }
         assert_eq!(script.is_excused(), is_excused, "{stopped} stopped");
+    }
+    let mut back = Script::unsigned(6.0, DiskState::Kept, Some(14.0));
+    back.bounce(5.5, 1, DiskState::Kept);
+    assert!(!back.is_excused(), "a peer is back in time");
+    for (behaviour, is_excused) in [(Behaviour::Replay, false), (Behaviour::FalseEvidence, true)] {
+        let mut script = Script::unsigned(6.0, DiskState::Kept, Some(14.0));
+        script.run.plan.validators[1].adversary =
+            Some(Adversary { behaviour, targets: None, tactics: Vec::new() });
+        assert_eq!(script.is_excused(), is_excused, "{behaviour:?}");
     }
 }
