@@ -141,7 +141,10 @@ impl Facts<'_> {
         let is_alone = sets.all(|it| it.members == [planned.proposer]);
         let members = plan.members(planned.slot);
         let answers = |&v: &usize| {
-            let lie = plan.validators[v].adversary.as_ref().map(|it| it.behaviour);
+            let liar = plan.validators[v].adversary.as_ref();
+            let lie = liar
+                .filter(|it| it.targets.as_ref().is_none_or(|all| all.contains(&planned.proposer)))
+                .map(|it| it.behaviour);
             !matches!(lie, Some(Behaviour::FalseEvidence | Behaviour::StaleSlots))
                 && self.lives[v].during(restart_s, start_s).any(|it| it.is_live())
         };

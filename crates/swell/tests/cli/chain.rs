@@ -134,6 +134,13 @@ fn a_block_past_retention_is_called_expired_and_is_fetched_once_a_chain_supplies
         let answer = chain.call(node, &format!("blocks/{root}?timeout_ms=50{query}"), None);
         answer.is_err_and(|refusal| refusal == "404 expired")
     };
+    // Each node first asks its peers whether they have come as far. Until then a get could fetch the block anew.
+    for node in 0..2 {
+        eventually("it is deleted", || {
+            let custody = chain.call(node, &format!("blocks/{root}/custody"), None);
+            custody.is_ok_and(|body| String::from_utf8_lossy(&body).contains(r#""chunks":[]"#))
+        });
+    }
     eventually("a node that had it says so", || is_expired(1, ""));
     // This one has never run, and its chain is still at the start, so it is not ready.
     let _late = Running::spawn(&mut chain.0.command("run @2"));

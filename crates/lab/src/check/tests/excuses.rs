@@ -194,10 +194,15 @@ fn a_turn_that_is_lost_on_a_kept_disk_is_excused_only_beside_a_silent_minority()
     let mut back = Script::unsigned(6.0, DiskState::Kept, Some(14.0));
     back.bounce(5.5, 1, DiskState::Kept);
     assert!(!back.is_excused(), "a peer is back in time");
-    for (behaviour, is_excused) in [(Behaviour::Replay, false), (Behaviour::FalseEvidence, true)] {
+    for (behaviour, targets, is_excused) in [
+        (Behaviour::Replay, None, false),
+        (Behaviour::FalseEvidence, None, true),
+        (Behaviour::StaleSlots, None, true),
+        (Behaviour::FalseEvidence, Some(vec![2]), false),
+    ] {
         let mut script = Script::unsigned(6.0, DiskState::Kept, Some(14.0));
         script.run.plan.validators[1].adversary =
-            Some(Adversary { behaviour, targets: None, tactics: Vec::new() });
+            Some(Adversary { behaviour, targets, tactics: Vec::new() });
         assert_eq!(script.is_excused(), is_excused, "{behaviour:?}");
     }
 }
