@@ -145,7 +145,7 @@ impl Facts<'_> {
             let lie = liar
                 .filter(|it| it.targets.as_ref().is_none_or(|all| all.contains(&planned.proposer)))
                 .map(|it| it.behaviour);
-            !matches!(lie, Some(Behaviour::FalseEvidence | Behaviour::StaleSlots))
+            !matches!(lie, Some(Behaviour::FalseEvidence))
                 && self.lives[v].during(restart_s, start_s).any(|it| it.is_live())
         };
         let stake = |&v: &usize| u128::from(plan.validators[v].stake);

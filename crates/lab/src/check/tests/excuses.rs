@@ -197,7 +197,7 @@ fn a_turn_that_is_lost_on_a_kept_disk_is_excused_only_beside_a_silent_minority()
     for (behaviour, targets, is_excused) in [
         (Behaviour::Replay, None, false),
         (Behaviour::FalseEvidence, None, true),
-        (Behaviour::StaleSlots, None, true),
+        (Behaviour::StaleSlots, None, false),
         (Behaviour::FalseEvidence, Some(vec![2]), false),
     ] {
         let mut script = Script::unsigned(6.0, DiskState::Kept, Some(14.0));
