@@ -4,9 +4,11 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
-use rustls::ServerConfig;
+use der::{AnyRef, Encode, Tag};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, SubjectPublicKeyInfoDer};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::{InconsistentKeys, RootCertStore, ServerConfig};
 use tokio_rustls::TlsAcceptor;
 
 use super::locked;
@@ -79,15 +81,30 @@ fn pair(
     })?;
     #[allow(deprecated, reason = "it lacks post-quantum keys, which would take a second library")]
     let provider = rustls::crypto::ring::default_provider();
-    let config = ServerConfig::builder_with_provider(provider.into())
-        .with_safe_default_protocol_versions()
-        .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key));
-    config.map(Arc::new).map_err(|error| {
-        if matches!(error, rustls::Error::InvalidCertificate(_)) {
-            let advice = "give one of X.509 version 3, with a subjectAltName";
-            return FileError::new(cert_file, format!("it cannot be used ({error}); {advice}"));
-        }
+    let public = public_key_of(&chain[0]).map_err(|error| {
+        FileError::new(cert_file, format!("it cannot be used ({error}); give an X.509 certificate"))
+    })?;
+    let unsuited = |error: rustls::Error| {
         let advice = "give the key of the first certificate, in RSA, P-256, P-384 or Ed25519";
         FileError::new(key_file, format!("it does not suit the certificate ({error}); {advice}"))
-    })
+    };
+    let key = provider.key_provider.load_private_key(key).map_err(unsuited)?;
+    if key.public_key() != Some(public) {
+        return Err(unsuited(InconsistentKeys::KeyMismatch.into()));
+    }
+    let certified = Arc::new(SingleCertAndKey::from(CertifiedKey::new(chain, key)));
+    let builder = ServerConfig::builder_with_provider(provider.into());
+    let builder = builder.with_safe_default_protocol_versions().map_err(unsuited)?;
+    Ok(Arc::new(builder.with_no_client_auth().with_cert_resolver(certified)))
+}
+
+/// The key in a certificate of any version. rustls reads one of version 1 only as an authority's.
+pub fn public_key_of(
+    certificate: &CertificateDer<'_>,
+) -> Result<SubjectPublicKeyInfoDer<'static>, rustls::Error> {
+    let mut store = RootCertStore::empty();
+    store.add(certificate.clone())?;
+    let key = AnyRef::new(Tag::Sequence, &store.roots[0].subject_public_key_info);
+    let key = key.and_then(|key| key.to_der());
+    Ok(key.map_err(|_| rustls::CertificateError::BadEncoding)?.into())
 }

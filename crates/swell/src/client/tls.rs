@@ -10,12 +10,13 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls13_signature_with_raw_key};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{
     ClientConfig, ClientConnection, DigitallySignedStruct, RootCertStore, SignatureScheme,
     StreamOwned,
 };
-use swell_node::http::read_certificates;
+use swell_node::http::{public_key_of, read_certificates};
 use ureq::Error;
 use ureq::unversioned::transport::{
     Buffers, ConnectionDetails, Connector, LazyBuffers, NextTimeout, Transport, TransportAdapter,
@@ -41,10 +42,11 @@ impl TlsConnector {
         let usual =
             WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone()).build();
         let usual = usual.context("no certificate is trusted; give --ca-file")?;
+        let algorithms = provider.signature_verification_algorithms;
         let config = ClientConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?
             .dangerous()
-            .with_custom_certificate_verifier(Arc::new(Verifier { pinned, usual }))
+            .with_custom_certificate_verifier(Arc::new(Verifier { pinned, usual, algorithms }))
             .with_no_client_auth();
         Ok(Self(config.into()))
     }
@@ -60,6 +62,7 @@ pub fn is_about_certificate(error: &io::Error) -> bool {
 struct Verifier {
     pinned: Vec<CertificateDer<'static>>,
     usual: Arc<WebPkiServerVerifier>,
+    algorithms: WebPkiSupportedAlgorithms,
 }
 
 impl ServerCertVerifier for Verifier {
@@ -92,7 +95,8 @@ impl ServerCertVerifier for Verifier {
         signer: &CertificateDer<'_>,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        self.usual.verify_tls13_signature(message, signer, signature)
+        let key = public_key_of(signer)?;
+        verify_tls13_signature_with_raw_key(message, &key, signature, &self.algorithms)
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {

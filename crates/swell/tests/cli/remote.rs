@@ -20,6 +20,10 @@ fn certify(network: &Network, name: &str, options: &str) {
         "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -subj /CN={name} \
          -addext subjectAltName=DNS:localhost -keyout {name}.key -out {name}.crt {options}"
     );
+    openssl(network, &line);
+}
+
+fn openssl(network: &Network, line: &str) {
     let mut openssl = Command::new("openssl");
     let made = openssl.args(line.split_whitespace()).current_dir(network.path("")).output();
     assert!(made.expect("this test needs openssl").status.success());
@@ -152,4 +156,19 @@ fn a_renewed_key_is_taken_from_a_pipe() {
     eventually("the reload", || logged().contains("reloaded"));
     let port = network.port + 9;
     network.succeeds(&format!("status --api https://localhost:{port} --ca-file tls.crt {FULL}"));
+}
+
+#[test]
+fn a_certificate_of_version_1_is_served_but_only_with_its_own_key() {
+    let network = Network::init(1, "--told-slots");
+    certify(&network, "tls", "");
+    certify(&network, "own", "");
+    // Up to OpenSSL 3.1, this writes version 1.
+    openssl(&network, "req -new -key own.key -subj /CN=swell -out request");
+    openssl(&network, "x509 -req -in request -signkey own.key -out tls.crt");
+    network.fails(&run_line(&network), "does not suit the certificate");
+    fs::rename(network.path("own.key"), network.path("tls.key")).unwrap();
+    let _running = start(&network);
+    let https = format!("--api https://localhost:{}", network.port + 9);
+    network.succeeds(&format!("status {https} --ca-file tls.crt {FULL}"));
 }
