@@ -11,6 +11,7 @@
 //! A connection that the node ends still brings its client the last word. After a refusal the rest of the
 //! body is read and dropped, and a stream of events has room kept for a last `lagged`.
 
+mod refusals;
 mod socket;
 
 use std::collections::HashMap;
@@ -22,6 +23,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use axum::Router;
+use axum::http::{HeaderValue, header};
 use futures_util::FutureExt;
 use futures_util::future::select_all;
 use hyper::body::{Body, Incoming};
@@ -37,6 +39,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_rustls::TlsAcceptor;
 
+use self::refusals::{Explaining, Watch};
 use self::socket::Socket;
 use super::access::Access;
 use super::doors::{Door, Stream};
@@ -110,6 +113,8 @@ pub struct Connection {
     stream: Weak<Mutex<Box<dyn Stream>>>,
     pools: Arc<Pools>,
     activity: Mutex<Activity>,
+    /// How many requests it has had.
+    requests: AtomicUsize,
     evicted: watch::Sender<bool>,
 }
 
@@ -222,10 +227,12 @@ impl Connection {
         if is_open_stream { STREAM_BUFFER_BYTES } else { SEND_BUFFER_BYTES }
     }
 
-    /// Drives its conversation, which has had so many `requests`.
-    async fn take_turns(&self, mut http: Pin<&mut impl Future>, requests: &AtomicUsize) {
+    /// Drives its conversation.
+    async fn take_turns(&self, mut http: Pin<&mut impl Future>) {
         for polls in 1usize.. {
-            if !self.is_trusted() && (polls > FIRST_POLLS || requests.load(Ordering::Relaxed) > 1) {
+            if !self.is_trusted()
+                && (polls > FIRST_POLLS || self.requests.load(Ordering::Relaxed) > 1)
+            {
                 let mut turns = self.pools.turns.lock().await;
                 *turns += 1;
                 if turns.is_multiple_of(TURNS.0) {
@@ -417,9 +424,8 @@ async fn greet(socket: Socket, tls: Option<TlsAcceptor>, router: Router, node: N
     let (mut handshake, mut secured) = (tls.accept(socket), None);
     {
         let shaking = pin!(async { secured = (&mut handshake).await.ok() });
-        let no_requests = AtomicUsize::new(0);
         tokio::select! {
-            () = connection.take_turns(shaking, &no_requests) => {}
+            () = connection.take_turns(shaking) => {}
             reason = connection.overdue() => connection.pools.shed.count(reason),
             () = connection.evicted() => {}
             () = node.stopped() => {}
@@ -439,22 +445,30 @@ async fn converse(
     node: Node,
 ) {
     let router = TowerToHyperService::new(router);
-    let requests = AtomicUsize::new(0);
+    let (socket, answers) = Explaining::new(socket, connection.clone());
     let service = service_fn(|mut request: hyper::Request<Incoming>| {
         request.extensions_mut().insert(connection.clone());
         // A turn is for one request, however many have been sent ahead.
-        let must_wait = requests.fetch_add(1, Ordering::Relaxed) > 0 && !connection.is_trusted();
+        let must_wait =
+            connection.requests.fetch_add(1, Ordering::Relaxed) > 0 && !connection.is_trusted();
         let (has_body, connection) = (!request.body().is_end_stream(), &connection);
         locked(&connection.activity).has_body = has_body;
-        let answer = router.call(request);
+        let (upload, answers) = (Watch::default(), answers.clone());
+        let answer = router.call(request.map(|body| upload.clone().follow(body)));
         async move {
             if must_wait {
                 tokio::task::yield_now().await;
             }
-            answer.await.inspect(|answer| {
+            answer.await.map(|mut answer| {
                 let mut activity = locked(&connection.activity);
                 (activity.is_waiting, activity.active_at) = (false, Instant::now());
                 activity.is_refused = has_body && !answer.status().is_success();
+                if activity.is_refused && !upload.has_ended() {
+                    answer
+                        .headers_mut()
+                        .insert(header::CONNECTION, HeaderValue::from_static("close"));
+                }
+                answer.map(|body| answers.follow(body))
             })
         }
     });
@@ -465,7 +479,7 @@ async fn converse(
             .serve_connection(TokioIo::new(socket), service)
     );
     tokio::select! {
-        () = connection.take_turns(http.as_mut(), &requests) => {}
+        () = connection.take_turns(http.as_mut()) => {}
         reason = connection.overdue() => {
             if connection.is_streaming() {
                 connection.evict();

@@ -49,6 +49,7 @@ impl Socket {
             stream: Arc::downgrade(&stream),
             pools: pools.clone(),
             activity,
+            requests: 0.into(),
             evicted,
         });
         pools.admit(&pools.strangers, &connection, Shed::Stranger);
