@@ -52,6 +52,8 @@ pub struct Builder {
     socket: Option<Box<dyn Socket>>,
     disk: Option<Arc<dyn Disk>>,
     following: Following,
+    /// One that is driven for as long as the node runs. It saves the node a thread.
+    pub(crate) runtime: Option<tokio::runtime::Handle>,
     wrapper: Wrapper,
 }
 
@@ -81,6 +83,7 @@ impl Builder {
             clock: Clock::default(),
             socket: None,
             disk: None,
+            runtime: None,
             following: Following::default(),
             wrapper: Box::new(|swarm| Box::new(swarm)),
         }

@@ -31,10 +31,8 @@ pub use self::certificates::Verified;
 pub use self::drain::DrainStatus;
 use self::get::GRACE;
 pub use self::get::Outcome;
-pub(crate) use self::jobs::BlockingJobs;
-#[cfg(feature = "http")]
-pub(crate) use self::jobs::MAX_BLOCKING_JOBS;
-use self::jobs::{Permit, permit, run_blocking};
+pub(crate) use self::jobs::{BlockingJobs, MAX_BLOCKING_JOBS, permit};
+use self::jobs::{Permit, run_blocking};
 pub use self::reader::{Abandonment, StreamEnd, StreamPart, StreamReader};
 pub use self::slots::{SlotBlock, SlotBlocks};
 pub use self::writer::StreamWriter;
@@ -56,8 +54,8 @@ const READY_POLL: Duration = Duration::from_millis(50);
 
 /// A running validator, or follower. Clones share it, and it stops when the last is dropped.
 ///
-/// The node has threads of its own. Its methods need a Tokio runtime only for their timeouts and
-/// blocking work. Any of them may be cancelled, or be kept and not polled.
+/// The node has threads of its own. Its methods need a Tokio runtime only for their timeouts.
+/// Any of them may be cancelled, or be kept and not polled.
 #[derive(Clone)]
 pub struct Node(pub(crate) Arc<Shared>);
 
@@ -71,6 +69,7 @@ pub(crate) struct Shared {
     /// It is about to stop, and would sign a new block only to drop it.
     pub is_stopping: std::sync::atomic::AtomicBool,
     pub jobs: BlockingJobs,
+    pub attendant: crate::unattended::Attendant,
     pub shed: ShedCounts,
     pub events: Events,
     /// Closes when the network thread has ended.
@@ -274,7 +273,7 @@ impl Node {
         T: Send + 'static,
         F: Future<Output = Result<T, Error>> + Send + 'static,
     {
-        crate::unattended::run(work(self.clone())).await
+        self.0.attendant.run(work(self.clone())).await
     }
 
     async fn on_disk<T: Send + 'static>(

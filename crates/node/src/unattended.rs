@@ -2,26 +2,62 @@
 //!
 //! A caller may keep a future and leave it alone for any time, as a buffered stream does. If that future
 //! holds a lock or a permit, or is next in line for one, everybody else waits too. So whatever takes a thing
-//! that callers share runs through here.
+//! that callers share runs through here. The caller's runtime may be left alone too, so the work has another.
 
 use std::future::poll_fn;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::task::Poll;
 
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 use crate::error::Error;
+use crate::handle::MAX_BLOCKING_JOBS;
 
-/// Has a task of the runtime poll `work`. Dropping this future drops the work too.
-pub async fn run<T: Send + 'static>(
-    work: impl Future<Output = Result<T, Error>> + Send + 'static,
-) -> Result<T, Error> {
-    // An aborted task is dropped only when its runtime next runs, and the work may have the last handle.
-    let work = Arc::new(Mutex::new(Box::pin(work)));
-    let (lent, mut task) = (Arc::downgrade(&work), JoinSet::new());
-    task.spawn(poll_fn(move |context| match lent.upgrade() {
-        Some(work) => work.lock().unwrap_or_else(PoisonError::into_inner).as_mut().poll(context),
-        None => Poll::Ready(Err(Error::Stopped)),
-    }));
-    task.join_next().await.and_then(Result::ok).ok_or(Error::Stopped)?
+/// A runtime that is always being driven.
+pub struct Attendant {
+    runtime: Handle,
+    /// Dropping this ends the runtime's thread, if it has its own.
+    _life: Option<oneshot::Sender<()>>,
+}
+
+impl Attendant {
+    /// Uses a runtime that is driven for as long as the node runs, or else starts one.
+    pub fn new(driven: Option<Handle>) -> std::io::Result<Self> {
+        if let Some(runtime) = driven {
+            return Ok(Self { runtime, _life: None });
+        }
+        // A runtime must not be dropped within another, so it is made on its own thread.
+        let ((life, ended), (made, runtime)) = (oneshot::channel(), std::sync::mpsc::channel());
+        std::thread::Builder::new().name("swell-calls".into()).spawn(move || {
+            let mut builder = tokio::runtime::Builder::new_current_thread();
+            match builder.max_blocking_threads(MAX_BLOCKING_JOBS).enable_time().build() {
+                Ok(runtime) => {
+                    made.send(Ok(runtime.handle().clone())).ok();
+                    runtime.block_on(ended).ok();
+                }
+                Err(error) => drop(made.send(Err(error))),
+            }
+        })?;
+        Ok(Self { runtime: runtime.recv().map_err(std::io::Error::other)??, _life: Some(life) })
+    }
+
+    /// Has a task of the runtime poll `work`. Dropping this future drops the work too.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T, Error>> + Send + 'static,
+    ) -> Result<T, Error> {
+        // An aborted task is dropped only when its runtime next runs, and the work may have the last handle.
+        let work = Arc::new(Mutex::new(Box::pin(work)));
+        let (lent, mut task) = (Arc::downgrade(&work), JoinSet::new());
+        let polling = poll_fn(move |context| match lent.upgrade() {
+            Some(work) => {
+                work.lock().unwrap_or_else(PoisonError::into_inner).as_mut().poll(context)
+            }
+            None => Poll::Ready(Err(Error::Stopped)),
+        });
+        task.spawn_on(polling, &self.runtime);
+        task.join_next().await.and_then(Result::ok).ok_or(Error::Stopped)?
+    }
 }

@@ -215,6 +215,13 @@ impl ValidatorSet {
                 != (other.seed, other.last_slot, seats(other), turns(other))
     }
 
+    /// Whether it is what remains of `whole` in a file that ends among its validators.
+    pub(crate) fn is_cut_from(&self, whole: &Self) -> bool {
+        let keys = |set: &Self| Vec::from_iter(set.roster.validators().iter().map(|it| it.key));
+        let (some, all) = (keys(self), keys(whole));
+        self.seed == whole.seed && some.len() < all.len() && all.starts_with(&some)
+    }
+
     /// Whether it would be dealt into other lanes than a set that was taken for the same slot, so that peers would
     /// outvote this node. Regions and rates can do that, and so does an address that comes or goes.
     pub(crate) fn redeals(&self, other: &Self) -> bool {

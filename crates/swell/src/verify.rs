@@ -63,6 +63,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
                     .with_context(|| format!("{} is not as Swell wrote it", file.display()))?,
             };
             let (chain, epoch) = network_at(&roster, certificate.header().slot)?;
+            ensure!(
+                certificate.other_set(&chain, &epoch).is_none(),
+                "its signers had another validator set for that slot; use the roster as it was then"
+            );
             let verified = Verified::of(&certificate, &chain, &epoch)?;
             if let Some(claims) = claims {
                 claims.hold_to(&certificate, &publish_answer(&certificate, &verified), ADVICE)?;

@@ -61,8 +61,8 @@ impl TryFrom<Written> for Aggregate {
     }
 }
 
-fn statement(chain: &ChainId, epoch: &Epoch, block: BlockId) -> Vec<u8> {
-    let set = epoch.fingerprint().to_be_bytes();
+fn statement(chain: &ChainId, set: u64, block: BlockId) -> Vec<u8> {
+    let set = set.to_be_bytes();
     [&chain.statement(b"swell share", block)[..], &block.proposer.0, &set].concat()
 }
 
@@ -80,7 +80,7 @@ impl Aggregate {
         Some(Self {
             set: epoch.fingerprint(),
             signers: IndexSet::from_iter([position as u32]),
-            signature: secret.sign(&statement(chain, epoch, block)),
+            signature: secret.sign(&statement(chain, epoch.fingerprint(), block)),
         })
     }
 
@@ -94,10 +94,14 @@ impl Aggregate {
 
     /// True if exactly these validators of `epoch` have signed for the block. It takes over a millisecond.
     pub fn is_valid(&self, chain: &ChainId, epoch: &Epoch, block: BlockId) -> bool {
+        self.set == epoch.fingerprint() && self.is_signed(chain, epoch, block)
+    }
+
+    /// The same, whichever set they have named.
+    fn is_signed(&self, chain: &ChainId, epoch: &Epoch, block: BlockId) -> bool {
         let key = |position| epoch.roster().bls_key(position as usize).map(|(_, proven)| proven);
         let keys = self.signers.iter().map(key).collect::<Option<Vec<_>>>();
-        self.set == epoch.fingerprint()
-            && keys.is_some_and(|keys| self.signature.is_by(&keys, &statement(chain, epoch, block)))
+        keys.is_some_and(|keys| self.signature.is_by(&keys, &statement(chain, self.set, block)))
     }
 }
 
@@ -193,6 +197,15 @@ impl AnyCertificate {
         Ok(self.threshold(epoch).unwrap_or_default())
     }
 
+    /// The fingerprint of another set, in which these validators of `epoch` have truly signed this aggregate.
+    /// A set gets a new fingerprint if a corrected region or address moves its lanes.
+    pub fn other_set(&self, chain: &ChainId, epoch: &Epoch) -> Option<u64> {
+        let Self::Aggregate(certificate) = self else { return None };
+        let AggregateCertificate { header, aggregate } = &**certificate;
+        (aggregate.set != epoch.fingerprint() && aggregate.is_signed(chain, epoch, header.id()))
+            .then_some(aggregate.set)
+    }
+
     /// The signers' positions in the roster. Like the next two figures, they mean something only if it verifies.
     pub fn signers(&self, epoch: &Epoch) -> IndexSet {
         match self {
@@ -222,6 +235,12 @@ impl AnyCertificate {
     /// The reverse of [`to_bytes`](Self::to_bytes). It checks no signature.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Malformed> {
         Self::decoded(bytes)
+    }
+
+    /// The header in a binary certificate, and how many receipts follow it. It decodes none of them.
+    pub fn outline(mut bytes: Bytes) -> Result<(Header, usize), Malformed> {
+        let (is_aggregate, header) = <(bool, Header)>::read(&mut bytes)?;
+        Ok((header, if is_aggregate { 0 } else { u32::read(&mut bytes)? as usize }))
     }
 }
 

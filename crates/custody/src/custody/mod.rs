@@ -120,8 +120,8 @@ impl Custody {
         &self.view
     }
 
-    /// The first slot of each peer's current validator set.
-    pub fn epochs_of_peers(&self) -> Vec<Slot> {
+    /// The first slot and the fingerprint of each peer's current validator set.
+    pub fn epochs_of_peers(&self) -> Vec<(Slot, u64)> {
         self.parts.monitor.epochs_of_peers()
     }
 

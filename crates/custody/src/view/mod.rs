@@ -184,11 +184,12 @@ impl Monitor {
         }
     }
 
-    /// The first slot of each peer's current validator set.
-    pub fn epochs_of_peers(&self) -> Vec<Slot> {
+    /// The first slot and the fingerprint of each peer's current validator set.
+    pub fn epochs_of_peers(&self) -> Vec<(Slot, u64)> {
+        let current = |setup: &Setup| setup.sets.0.first().copied();
         match &self.source {
-            Source::Peers(peers) => peers.setups().map(setup::first_slot).collect(),
-            Source::Upstreams(upstreams) => upstreams.setups().map(setup::first_slot).collect(),
+            Source::Peers(peers) => peers.setups().filter_map(current).collect(),
+            Source::Upstreams(upstreams) => upstreams.setups().filter_map(current).collect(),
         }
     }
 

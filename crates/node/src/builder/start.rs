@@ -22,6 +22,7 @@ use crate::random::random_bytes;
 use crate::socket::{Socket, UdpSocket};
 use crate::start_error::StartError;
 use crate::transport::{Kind, Transport};
+use crate::unattended::Attendant;
 use crate::validators::ValidatorSet;
 
 impl Builder {
@@ -123,6 +124,7 @@ impl Builder {
             publishes: Arc::default(),
             is_stopping: false.into(),
             jobs: BlockingJobs::default(),
+            attendant: Attendant::new(self.runtime)?,
             shed: driver.clients.shed.clone(),
             events: driver.clients.events.reader(),
             running,

@@ -7,7 +7,7 @@ use swell_protocol::PublicKey;
 use swell_store::Kept;
 
 use super::apart;
-use crate::handle::Node;
+use crate::handle::{Node, permit};
 use crate::kept_sets;
 use crate::status::Mismatch;
 use crate::validators::ValidatorSet;
@@ -51,13 +51,10 @@ pub async fn check_network(node: &Node, sets: &[ValidatorSet]) -> Result<(), Box
 /// Refuses a set that the node would refuse even if it had room.
 pub async fn check_fit(node: &Node, set: ValidatorSet) -> Result<(), Box<dyn Error>> {
     let slot = set.first_slot;
-    let is_new = !node.ask(move |driver| driver.has_set(slot)).await?;
-    let (entries, set) = apart(move || (is_new.then(|| set.check_entries()), set)).await?;
-    if let Some(Err(fault)) = entries
-        && !node.has_missed_set(slot).await?
-    {
-        return Err(fault.into());
-    }
+    let set = match node.ask(move |driver| driver.has_set(slot)).await? {
+        true => set,
+        false => node.check_new_set(&permit(&node.0.jobs.saving_epoch).await, set).await?,
+    };
     Ok(node.ask(move |driver| driver.check_set(&set)).await??)
 }
 

@@ -226,7 +226,8 @@ impl Sets {
                 return None;
             }
             (Kept::Intact(kept), Some(own)) if matches!(state, State::Unread(_)) => {
-                let is_disputed = own.conflicts_with(&kept) && self.marks.binds(slot);
+                let is_cut = self.filed.last() == Some(&slot) && own.is_cut_from(&kept);
+                let is_disputed = (is_cut || own.conflicts_with(&kept)) && self.marks.binds(slot);
                 *state = if is_disputed { State::Disputed } else { State::Sound };
                 if is_disputed || own.matches(&kept) {
                     self.unsaved.remove(&slot);

@@ -1,11 +1,13 @@
 //! Getting any retained block's certificate, and checking one.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use swell_codec::Root;
 use swell_protocol::{
-    AnyCertificate, BlockId, ChainId, Epoch, IndexSet, PublicKey, Slot, Threshold, live,
+    AnyCertificate, BadCertificate, BlockId, ChainId, Epoch, IndexSet, PublicKey, Slot, Threshold,
+    live,
 };
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -53,7 +55,7 @@ impl Verified {
         certificate: &AnyCertificate,
         chain: &ChainId,
         epoch: &Epoch,
-    ) -> Result<Self, swell_protocol::BadCertificate> {
+    ) -> Result<Self, BadCertificate> {
         let threshold = certificate.verify(chain, epoch)?;
         let BlockId { slot, proposer, root } = certificate.header().id();
         Ok(Self {
@@ -128,38 +130,47 @@ impl Node {
     /// Checks a certificate against this node's validator set for its slot. It gives [`Error::CatchingUp`]
     /// until peers have named that set too, unless the set names its last slot.
     pub async fn verify_certificate(&self, certificate: AnyCertificate) -> Result<Verified, Error> {
-        self.await_set(certificate.header().slot).await?;
-        self.verify_at_once(certificate).await
+        let set = self.await_set(certificate.header().slot).await?;
+        self.verify_in(set, certificate).await
     }
 
     /// Waits a moment for peers to name a slot's set.
-    pub(crate) async fn await_set(&self, slot: Slot) -> Result<(), Error> {
+    pub(crate) async fn await_set(&self, slot: Slot) -> Result<(ChainId, Arc<Epoch>), Error> {
         let deadline = Instant::now() + SET_PATIENCE;
         loop {
             match self.ask(move |driver| known_set(driver, slot)).await? {
                 Err(Error::CatchingUp) if Instant::now() < deadline => sleep(POLL_GAP).await,
-                known => return known.map(drop),
+                known => return known,
             }
         }
     }
 
-    /// Checks a certificate, and does not wait for peers to name its set.
-    pub(crate) async fn verify_at_once(
+    /// Checks a certificate against the set of its slot.
+    pub(crate) async fn verify_in(
         &self,
+        (chain, epoch): (ChainId, Arc<Epoch>),
         certificate: AnyCertificate,
     ) -> Result<Verified, Error> {
         let slot = certificate.header().slot;
-        let (chain, epoch) = self.ask(move |driver| known_set(driver, slot)).await??;
-        self.unattended(async move |node| {
-            let permit = permit(&node.0.jobs.reading).await;
-            Ok(run_blocking(&permit, move || Verified::of(&certificate, &chain, &epoch)).await??)
-        })
-        .await
+        let check = move || {
+            let verdict = Verified::of(&certificate, &chain, &epoch);
+            let is_doubtful = verdict == Err(BadCertificate::Aggregate);
+            (verdict, is_doubtful.then(|| certificate.other_set(&chain, &epoch)).flatten())
+        };
+        let (verdict, other_set) = self
+            .unattended(async |node| run_blocking(&permit(&node.0.jobs.reading).await, check).await)
+            .await?;
+        let Some(set) = other_set else { return Ok(verdict?) };
+        // Unless that is another slot's set, it may be this slot's as it was before a correction.
+        let is_known = move |driver: &mut Driver| {
+            driver.addresses.epochs().iter().any(|epoch| epoch.fingerprint() == set)
+        };
+        if self.ask(is_known).await? { Ok(verdict?) } else { Err(Error::NoValidatorSet(slot)) }
     }
 }
 
 /// A slot's validator set, unless this node has reason to doubt it.
-fn epoch_of(driver: &Driver, slot: Slot) -> Result<std::sync::Arc<Epoch>, Error> {
+fn epoch_of(driver: &Driver, slot: Slot) -> Result<Arc<Epoch>, Error> {
     let epoch = driver.epoch_of(slot).filter(|epoch| !epoch.ends_before(slot));
     let members = driver.swarm().live().members();
     match epoch {
@@ -173,7 +184,7 @@ fn epoch_of(driver: &Driver, slot: Slot) -> Result<std::sync::Arc<Epoch>, Error>
     }
 }
 
-fn known_set(driver: &Driver, slot: Slot) -> Result<(ChainId, std::sync::Arc<Epoch>), Error> {
+fn known_set(driver: &Driver, slot: Slot) -> Result<(ChainId, Arc<Epoch>), Error> {
     epoch_of(driver, slot)?;
     let live = driver.swarm().live();
     match live.members().known_set(slot) {

@@ -10,7 +10,7 @@ use swell_store::Store;
 use tokio::time::{Instant, sleep};
 
 use super::Node;
-use super::jobs::{permit, run_blocking};
+use super::jobs::{Permit, permit, run_blocking};
 use crate::driver::Driver;
 use crate::driver::sets::{self, Source};
 use crate::error::Error;
@@ -25,7 +25,7 @@ impl Node {
     ///
     /// When this returns the set is on disk, with all before it, unless its turns are [computed](crate::Turns::Computed).
     /// Giving the same set again is harmless. A new one is refused if an entry fails its [check](crate::Validator::check),
-    /// unless the other nodes already go by a set that begins at its slot.
+    /// unless the other nodes already go by it.
     pub async fn set_validators(&self, set: ValidatorSet) -> Result<(), Error> {
         self.unattended(async |node| node.give_set(set, Source::Chain).await).await
     }
@@ -38,13 +38,10 @@ impl Node {
         };
         let (is_in_use, has_only_file) = self.ask(places).await?;
         // A set that was taken before cannot be withdrawn, whatever its entries are.
-        let (entries, set) = match is_in_use || has_only_file {
-            true => (Ok(()), set),
-            false => run_blocking(&permit, || (set.check_entries(), set)).await?,
+        let set = match is_in_use || has_only_file {
+            true => set,
+            false => self.check_new_set(&permit, set).await?,
         };
-        if entries.is_err() && !self.has_missed_set(slot).await? {
-            entries?;
-        }
         let found = match has_only_file {
             true => {
                 Some(self.on_disk(&permit, move |store| sets::read(store.epochs(), slot)).await?)
@@ -62,17 +59,27 @@ impl Node {
         if is_computed { Ok(()) } else { outcome.map_err(Error::EpochNotKept) }
     }
 
-    /// True if peers go by a set of this first slot that this node lacks. Nobody can correct that set's
-    /// entries any more. A node that is not ready first waits for its peers' word.
-    pub(crate) async fn has_missed_set(&self, first_slot: Slot) -> Result<bool, Error> {
-        let deadline = Instant::now() + PEERS_WORD.0;
-        while !self.ask(move |driver| driver.has_missed_set(first_slot)).await? {
+    /// Refuses a set with a bad entry, unless it is one that peers already go by. Nobody can correct
+    /// that set's entries any more. A node that is not ready first waits for its peers' word.
+    pub(crate) async fn check_new_set(
+        &self,
+        permit: &Permit,
+        set: ValidatorSet,
+    ) -> Result<ValidatorSet, Error> {
+        let check = || {
+            let with_print = |fault| (fault, set.clone().into_epoch(None).fingerprint());
+            (set.check().map(|()| set.check_entries().map_err(with_print)), set)
+        };
+        let (entries, set) = run_blocking(permit, check).await?;
+        let Err((fault, fingerprint)) = entries? else { return Ok(set) };
+        let (slot, deadline) = (set.first_slot, Instant::now() + PEERS_WORD.0);
+        while !self.ask(move |driver| driver.has_missed_set(slot, fingerprint)).await? {
             if self.is_ready().await? || Instant::now() >= deadline {
-                return Ok(false);
+                return Err(fault.into());
             }
             sleep(PEERS_WORD.1).await;
         }
-        Ok(true)
+        Ok(set)
     }
 
     /// Replaces the keys that may [follow](crate::Builder::followers) this node, and the number of

@@ -1,4 +1,4 @@
-//! Permits for the handle's blocking work, which runs on the caller's runtime.
+//! Permits for the handle's blocking work.
 
 use std::sync::Arc;
 

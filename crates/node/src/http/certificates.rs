@@ -6,13 +6,15 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use bytes::Bytes;
 use serde::Deserialize;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use swell_codec::Root;
-use swell_protocol::{AnyCertificate, IndexSet, PublicKey, Threshold};
-use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
+use swell_protocol::{AnyCertificate, Header, PublicKey, Threshold};
+use tokio::sync::{Mutex, Semaphore};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
@@ -20,7 +22,6 @@ use super::connections::Connection;
 use super::failure::Failure;
 use super::memory::Turn;
 use super::model::Problem;
-use crate::error::Error;
 use crate::handle::{Node, Verified};
 use crate::validators::MAX_VALIDATORS;
 
@@ -126,65 +127,69 @@ pub async fn verify_certificate(
     let format = encoding?.format;
     let too_large = |_| Failure::bad_request(format!("send {MAX_BYTES} bytes at most"));
     let (bytes, _hold) = uploads.receive(body, client, MAX_BYTES, Turn::First, too_large).await?;
-    let (certificate, room) = decoder.decode(bytes.clone(), format).await?;
-    let slot = certificate.header().slot;
-    match node.verify_at_once(certificate).await {
-        Err(Error::CatchingUp) => drop(room),
-        verdict => return Ok(Json(verdict?)),
+    let (header, receipts) = decoder.run(bytes.clone(), format, outline).await?;
+    let (chain, epoch) = node.await_set(header.slot).await?;
+    if receipts > epoch.roster().validators().len() {
+        let fault = "this has more receipts than its slot has validators";
+        return Err(Failure::new(StatusCode::UNPROCESSABLE_ENTITY, "bad_certificate", fault));
     }
-    // Only the body waits for peers, so that other certificates can be decoded meanwhile.
-    node.await_set(slot).await?;
-    let (certificate, _room) = decoder.decode(bytes, format).await?;
-    Ok(Json(node.verify_at_once(certificate).await?))
+    let _room = decoder.room.acquire_many(receipts as u32).await.map_err(|_| Failure::busy())?;
+    let certificate = decoder.run(bytes, format, parse).await?;
+    Ok(Json(node.verify_in((chain, epoch), certificate).await?))
 }
 
 /// Decodes certificates one at a time, off the API's thread. A certificate may come from a liar, and a few
-/// bytes of a receipt can stand for a bitmap of 8 kB.
+/// bytes of a receipt can stand for a bitmap of 8 kB. So its receipts are counted before they are decoded.
 #[derive(Clone)]
 pub struct Decoder {
     turn: Arc<Mutex<()>>,
-    /// Bytes for the bitmaps of certificates that wait to be verified.
+    /// A permit for each receipt that has been decoded, and waits to be verified.
     room: Arc<Semaphore>,
 }
 
 impl Decoder {
-    /// The bitmaps of the largest certificate that can be true.
-    const ROOM_BYTES: usize = MAX_VALIDATORS * (IndexSet::LIMIT as usize / 8);
-
     pub fn new() -> Self {
-        Self { turn: Arc::default(), room: Arc::new(Semaphore::new(Self::ROOM_BYTES)) }
+        Self { turn: Arc::default(), room: Arc::new(Semaphore::new(MAX_VALIDATORS)) }
     }
 
-    async fn decode(
+    async fn run<T: Send + 'static>(
         &self,
         bytes: Bytes,
         format: Format,
-    ) -> Result<(AnyCertificate, SemaphorePermit<'_>), Failure> {
+        decode: fn(Bytes, Format) -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
         // The work keeps the turn, even if its client hangs up.
         let turn = self.turn.clone().lock_owned().await;
-        let work = tokio::task::spawn_blocking(move || (parse(&bytes, format), turn));
-        let (certificate, _turn) = work.await.map_err(|_| Failure::busy())?;
-        let certificate = certificate?;
-        let receipts = match &certificate {
-            AnyCertificate::Receipts(it) => &it.receipts[..],
-            AnyCertificate::Aggregate(_) => &[],
-        };
-        let bytes: u32 = receipts.iter().map(|it| it.chunks.end().div_ceil(8)).sum();
-        if bytes as usize > Self::ROOM_BYTES {
-            return Err(Failure::bad_request("this has more receipts than any set has validators"));
-        }
-        let room = self.room.acquire_many(bytes).await.map_err(|_| Failure::busy())?;
-        Ok((certificate, room))
+        let work = tokio::task::spawn_blocking(move || (decode(bytes, format), turn));
+        work.await.map_err(|_| Failure::busy())?.0
     }
 }
 
-fn parse(bytes: &[u8], format: Format) -> Result<AnyCertificate, Failure> {
-    match format {
-        Format::Json => serde_json::from_slice(bytes).map_err(|error| {
-            Failure::bad_request(format!(
-                "this is no certificate in JSON: {error}; for a binary one, add ?format=binary"
-            ))
-        }),
-        Format::Binary => AnyCertificate::from_bytes(bytes).map_err(Failure::bad_request),
+/// A certificate's header, and the number of its receipts.
+fn outline(bytes: Bytes, format: Format) -> Result<(Header, usize), Failure> {
+    #[derive(Deserialize)]
+    struct Outline {
+        header: Header,
+        #[serde(default)]
+        receipts: Vec<IgnoredAny>,
     }
+    match format {
+        Format::Json => from_json(&bytes).map(|it: Outline| (it.header, it.receipts.len())),
+        Format::Binary => AnyCertificate::outline(bytes).map_err(Failure::bad_request),
+    }
+}
+
+fn parse(bytes: Bytes, format: Format) -> Result<AnyCertificate, Failure> {
+    match format {
+        Format::Json => from_json(&bytes),
+        Format::Binary => AnyCertificate::from_bytes(&bytes).map_err(Failure::bad_request),
+    }
+}
+
+fn from_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Failure> {
+    serde_json::from_slice(bytes).map_err(|error| {
+        Failure::bad_request(format!(
+            "this is no certificate in JSON: {error}; for a binary one, add ?format=binary"
+        ))
+    })
 }

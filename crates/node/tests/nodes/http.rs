@@ -1,5 +1,7 @@
 //! The HTTP API of real nodes on loopback, as a client with no knowledge of Swell's types sees it.
 
+mod refusals;
+
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 

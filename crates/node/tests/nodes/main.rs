@@ -1,11 +1,13 @@
 //! Real nodes in the test's process. These tests are one program, so that it is linked once and they
 //! wait side by side.
 
+mod alone;
 mod catching_up;
 mod certificates;
 mod chain;
 #[path = "../common/mod.rs"]
 mod common;
+mod corrections;
 mod damage;
 mod disagreement;
 mod doubted_sets;

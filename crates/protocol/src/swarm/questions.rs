@@ -228,8 +228,8 @@ impl Swarm {
         self.custody.view().rosters.outvoted_on_settings
     }
 
-    /// The first slot of each peer's current validator set.
-    pub fn epochs_of_peers(&self) -> Vec<Slot> {
+    /// The first slot and the fingerprint of each peer's current validator set.
+    pub fn epochs_of_peers(&self) -> Vec<(Slot, u64)> {
         self.custody.epochs_of_peers()
     }
 

@@ -110,3 +110,22 @@ fn a_reload_ends_though_nobody_writes_to_the_rosters_pipe() {
     crate::sets::make_pipe(&path);
     assert_refused(&network, &running, 60);
 }
+
+#[test]
+fn a_start_keeps_the_disks_first_epoch_if_the_rosters_is_cut_short() {
+    let network = Network::init(3, "--told-slots");
+    drop(network.start(0..3));
+    let path = network.path("net/roster.toml");
+    let whole = fs::read_to_string(&path).unwrap();
+    let (second, _) = whole.match_indices("[[epoch.validators]]").nth(1).unwrap();
+    fs::write(&path, &whole[..second]).unwrap();
+    let running = Running::spawn(&mut network.command("run @0"));
+    eventually("the start", || network.output("status --json @0").stdout.starts_with(b"{"));
+    let status = String::from_utf8(network.output("status --json @0").stdout).unwrap();
+    assert!(status.contains("conflict at slot 0"), "{status}");
+    assert_eq!(network.post(0, "/v1/slots/0/block", "a block"), 503);
+    drop(running);
+
+    fs::write(&path, whole).unwrap();
+    network.start(0..3);
+}

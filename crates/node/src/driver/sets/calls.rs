@@ -108,10 +108,11 @@ impl Driver {
         self.sets.sequence.contains_key(&first_slot)
     }
 
-    /// True if the network already goes by a set that begins at this slot, and this node lacks it.
-    pub fn has_missed_set(&self, first_slot: Slot) -> bool {
-        let mut named = self.swarm().epochs_of_peers().into_iter();
-        (self.swarm().is_outvoted() && named.any(|it| it == first_slot))
+    /// True if the network already goes by this set, and this node lacks it. Of a set that is over, peers
+    /// name only the first slot.
+    pub fn has_missed_set(&self, first_slot: Slot, fingerprint: u64) -> bool {
+        let named = self.swarm().epochs_of_peers();
+        (self.swarm().is_outvoted() && named.contains(&(first_slot, fingerprint)))
             || self.missed_sets().is_some_and(|[first, last]| (first..=last).contains(&first_slot))
     }
 
@@ -170,7 +171,7 @@ impl Driver {
     /// node that was restored may have been given later ones first.
     fn has_gap_from(&self, slot: Slot) -> bool {
         let is_unknown =
-            |first_slot| first_slot >= slot && !self.sets.sequence.contains_key(&first_slot);
+            |(first_slot, _)| first_slot >= slot && !self.sets.sequence.contains_key(&first_slot);
         self.swarm().is_outvoted() && self.swarm().epochs_of_peers().into_iter().any(is_unknown)
     }
 
