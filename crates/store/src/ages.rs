@@ -37,6 +37,11 @@ pub(crate) struct Stamp {
 }
 
 impl Stamp {
+    /// Its retention, or the `old` one if an earlier format has stored none.
+    pub fn promise_or(self, old: Promise) -> Promise {
+        if self.promise == Promise::default() { old } else { self.promise }
+    }
+
     /// Reads all but the retention, which format 4 lacks.
     pub fn read_time(input: &mut Bytes) -> Result<Self, Malformed> {
         let (run, nanos) = Field::read(input)?;
@@ -88,6 +93,10 @@ impl Ages {
     /// Sets the retention of the stamps to come.
     pub fn set_promise(&mut self, promise: Promise) {
         self.now.promise = promise;
+    }
+
+    pub fn promise(&self) -> Promise {
+        self.now.promise
     }
 
     /// Advances every clock, and reads this run's.

@@ -23,7 +23,10 @@ const COPIES: [u64; 2] = [0, PAGE_BYTES as u64];
 pub(crate) enum Record {
     /// No copy is known to be damaged.
     Intact,
+    /// One copy is, and the other gives the present format.
     Damaged,
+    /// Both are, so the format is unknown.
+    Lost,
     /// A copy gives this earlier format.
     Outdated(u32),
 }
@@ -59,6 +62,7 @@ pub(crate) fn check(
     match copies.into_iter().find_map(Result::err) {
         Some(error) if intact == 0 => Err(error.into()),
         _ if oldest < FORMAT_VERSION => Ok(Record::Outdated(oldest)),
+        None if intact == 0 => Ok(Record::Lost),
         None if intact < COPIES.len() => Ok(Record::Damaged),
         _ => Ok(Record::Intact),
     }

@@ -39,6 +39,9 @@ pub(crate) struct Index {
     last_sparse: u64,
     damaged_chunks: u64,
     pub failed_reads: u64,
+    /// True once a claim with no retention has been found, and the [retention](crate::retention) of such claims.
+    pub has_old_claims: bool,
+    pub old_promise: Promise,
 }
 
 impl Index {
@@ -73,6 +76,7 @@ impl Index {
             segment.claims_from = Some(segment.claims_from.unwrap_or(u64::MAX).min(claims_from));
         }
         segment.runs.extend(claims.iter().map(|(_, stamp)| stamp.run));
+        self.has_old_claims |= claims.iter().any(|(_, stamp)| stamp.promise == Promise::default());
         match origin {
             Origin::Saved => segment.file_bytes = Some(segment.bytes),
             _ => _ = self.found.insert(root),
@@ -104,7 +108,7 @@ impl Index {
     /// The retention of a stored claim. One that replaces it must have as much.
     pub fn promise(&self, root: Root, key: ClaimKey) -> Promise {
         let stored = self.get(root).and_then(|entry| entry.claims.get(&key));
-        stored.map(|stored| stored.stamp.promise).unwrap_or_default()
+        stored.map(|stored| stored.stamp.promise_or(self.old_promise)).unwrap_or_default()
     }
 
     /// Must follow any change to which of a root's chunks are sound.
@@ -278,7 +282,7 @@ impl Index {
             entry.reported_in = report;
             let (restored, lost) = entry.restored(ages);
             news.push(DiskNews::Restored(Box::new(restored)));
-            news.push(DiskNews::Promised(root, entry.promises(ages)));
+            news.push(DiskNews::Promised(root, entry.promises(ages, self.old_promise)));
             news.extend((!lost.is_empty()).then(|| DiskNews::Lost(root, lost, Vec::new())));
             news.extend(self.unreadable(root));
         }

@@ -39,6 +39,7 @@ mod mutex;
 mod options;
 mod pins;
 mod rates;
+mod retention;
 mod rounds;
 mod slots;
 mod store;

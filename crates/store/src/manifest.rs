@@ -28,6 +28,11 @@ pub(crate) struct Manifest {
 }
 
 impl Manifest {
+    /// True if a frame's payload is a manifest of the present format.
+    pub fn is_current(payload: &[u8]) -> bool {
+        payload.first() == Some(&(FORMAT_VERSION as u8))
+    }
+
     /// Reads a frame's payload, in which zeros may follow the manifest.
     pub fn from_padded(payload: &[u8]) -> Option<Self> {
         let mut input = Bytes::copy_from_slice(payload);

@@ -252,3 +252,57 @@ fn nothing_is_saved_until_the_new_identity_is_synced() {
         assert_eq!(u32::from_le_bytes(format), 5);
     }
 }
+
+#[test]
+fn nothing_is_saved_while_an_old_directorys_identity_is_unread_or_cannot_be_replaced() {
+    for fault in ["unread", "damaged", "missing"] {
+        let below = directory("format-4/2e02cc78");
+        match fault {
+            "damaged" => below.open("identity").unwrap().write_at(0, &[0; 8192]).unwrap(),
+            "missing" => below.remove("identity").unwrap(),
+            _ => {}
+        }
+        let disk = Failing::over(&below);
+        let before = files(&disk, ".custody");
+        let calls = if fault == "unread" { &[Call::Read] } else { &[Call::Write] };
+        disk.fail(calls, "identity", 0..usize::MAX);
+        let store = open(&disk);
+        store.retry();
+        assert!(store.supply(301, &block(3).encoded).is_err(), "{fault}");
+        assert!(store.health().is_err() && files(&disk, ".custody") == before, "{fault}");
+        assert!(block(2).load(&store).chunks.starts_with(&block(2).pieces(0..32).chunks));
+
+        disk.recover();
+        store.retry();
+        assert_eq!((store.health(), store.supply(301, &block(3).encoded)), (Ok(()), Ok(())));
+        let mut format = [0; 4];
+        disk.open("identity").unwrap().read_at(8, &mut format).unwrap();
+        assert_eq!(u32::from_le_bytes(format), 5, "{fault}");
+    }
+}
+
+#[test]
+fn old_claims_keep_the_retention_under_which_they_were_migrated() {
+    use swell_protocol::custody::{DiskNews, Input, Promise};
+    let promise =
+        |slots| Promise { slots, time: Duration::from_secs(slots), is_timed: slots > 100 };
+    for disk in [written_by("02005d91"), directory("format-4/2e02cc78")] {
+        for slots in [5000, 100] {
+            let store = open(&disk);
+            store.set_promise(promise(slots));
+            store.write();
+            if slots == 100 {
+                store.supply(301, &block(2).encoded).unwrap();
+            }
+        }
+        let store =
+            swell_store::Store::open(Arc::new(disk), &chain(), &crate::key(), Default::default());
+        let mut promises = Vec::new();
+        for news in store.unwrap().take_news() {
+            if let swell_protocol::Input::Custody(Input::Disk(DiskNews::Promised(_, all))) = news {
+                promises.extend(all.iter().map(|claim| claim.1));
+            }
+        }
+        assert!(promises.len() >= 2 && promises.iter().all(|&it| it == promise(5000)));
+    }
+}

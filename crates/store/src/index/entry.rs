@@ -141,9 +141,11 @@ impl Entry {
         })
     }
 
-    /// The retention and the age of each claim.
-    pub fn promises(&self, ages: &mut Ages) -> Vec<(ClaimKey, Promise, Duration)> {
-        self.all_claims().map(|it| (it.claim.key(), it.stamp.promise, ages.age(it.stamp))).collect()
+    /// The retention and the age of each claim. Those of earlier formats have the `old` one.
+    pub fn promises(&self, ages: &mut Ages, old: Promise) -> Vec<(ClaimKey, Promise, Duration)> {
+        self.all_claims()
+            .map(|it| (it.claim.key(), it.stamp.promise_or(old), ages.age(it.stamp)))
+            .collect()
     }
 
     /// The entry as the protocol is told it, and the chunks that were saved but are damaged or unread.

@@ -1,4 +1,4 @@
-//! Taking over a directory of format 3. One of format 4 needs only a new identity.
+//! Taking over a directory of format 3. One of format 4 needs only a new identity, and a mark of its retention.
 //!
 //! No segment is copied or changed, and the old ones expire like any others. The sets and the signing guard
 //! stay as they are. The small files are converted one by one, and each is deleted or overwritten only after
@@ -7,10 +7,14 @@
 use std::io;
 use std::time::Duration;
 
+use swell_protocol::custody::Promise;
+
 use super::Store;
 use crate::ages::{self, Clock};
 use crate::disk::{Disk, remove_if_there};
 use crate::format3::{ASIDE, OBSOLETE_NAMES, OBSOLETE_SUFFIXES, checksum, clock, read_words};
+use crate::mutex::locked;
+use crate::retention;
 
 impl Store {
     /// Converts the small files that are still in format 3. What fails is left for the next start.
@@ -21,6 +25,17 @@ impl Store {
                 tracing::warn!(%error, "cannot convert a file of disk format 3; check the disk");
             }
         }
+    }
+
+    /// Keeps the present retention for the claims that have none, unless an earlier process has done so.
+    pub(crate) fn mark_retention(&self) -> io::Result<()> {
+        let (own, index) = (locked(&self.ages).promise(), || self.custody.index());
+        let is_unmarked = index().old_promise == Promise::default();
+        if is_unmarked && own != Promise::default() && index().has_old_claims {
+            retention::write(&*self.disk, own)?;
+            index().old_promise = own;
+        }
+        Ok(())
     }
 
     /// An entry has a segment's number, a [checksum], milliseconds and heights. A segment that cannot be read gets no age.

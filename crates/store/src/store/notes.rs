@@ -150,8 +150,13 @@ impl Store {
             log("ages", self.write_ages());
         }
         let pins = if are_pins_due { locked(&self.pins).flush(disk, seal) } else { Ok(()) };
-        let outcomes =
-            [("traces", witness), ("deleted", tombstones), ("slots", slots), ("pins", pins)];
+        let outcomes = [
+            ("traces", witness),
+            ("deleted", tombstones),
+            ("slots", slots),
+            ("pins", pins),
+            ("retention", self.mark_retention()),
+        ];
         let fault = |(name, outcome): (_, io::Result<()>)| {
             let error = outcome.err()?;
             let cause = format!("{name}: {error}");

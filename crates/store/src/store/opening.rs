@@ -14,8 +14,9 @@ use crate::error::{Fault, OpenError};
 use crate::format::{FORMAT_VERSION, segment_number};
 use crate::frame::Mark;
 use crate::identity::Record;
+use crate::manifest::Manifest;
 use crate::mutex::locked;
-use crate::{drain, format3, guard, identity};
+use crate::{drain, format3, guard, identity, retention};
 
 #[derive(Default)]
 pub(crate) struct Opening {
@@ -24,7 +25,7 @@ pub(crate) struct Opening {
     is_used: Option<bool>,
     /// Whether the identity has been read, or written.
     is_identified: bool,
-    /// The earlier format that the identity has given. A later read may show a new one that is torn or not synced.
+    /// The identity, if it was lost or gave an earlier format. A later read may show a new one that is torn or not synced.
     outdated: Option<Record>,
     /// Whether a record with our seal has been found.
     has_our_seal: bool,
@@ -104,6 +105,7 @@ impl Store {
             None => {
                 let names = disk.list()?;
                 self.custody.discover(&names);
+                self.custody.index().old_promise = retention::of_marks(&names);
                 let is_draining = names.iter().any(|name| name == drain::NAME);
                 locked(&self.hints).is_draining = is_draining;
                 self.announce(DiskNews::Draining(Ok(is_draining)));
@@ -126,7 +128,14 @@ impl Store {
             identity::write(disk, chain, key)?;
         } else if !opening.is_identified {
             *step = identity::NAME;
-            let record = opening.outdated.map_or_else(|| identity::check(disk, chain, key), Ok);
+            let record =
+                match opening.outdated.map_or_else(|| identity::check(disk, chain, key), Ok) {
+                    // The operator has deleted a file that could never be read.
+                    Err(OpenError::Io(error)) if error.kind() == io::ErrorKind::NotFound => {
+                        Ok(Record::Lost)
+                    }
+                    record => record,
+                };
             let mended = match record {
                 Ok(Record::Intact) => Ok(()),
                 Ok(record @ Record::Outdated(format)) => {
@@ -142,13 +151,20 @@ impl Store {
                     Ok(())
                 }
                 Ok(Record::Damaged) => check_seal().map(|()| identity::write(disk, chain, key))?,
-                // The operator has deleted a file that could never be read.
-                Err(OpenError::Io(error)) if error.kind() == io::ErrorKind::NotFound => {
-                    check_seal()?;
-                    identity::write(disk, chain, key)
+                Ok(Record::Lost) => {
+                    if opening.outdated.is_none() {
+                        check_seal()?;
+                    }
+                    opening.outdated = Some(Record::Lost);
+                    match identity::write(disk, chain, key) {
+                        Err(error) if !self.is_migrated() => return Err(error.into()),
+                        written => written,
+                    }
                 }
-                // What bears our seal shows whose directory this is, if not its format.
-                Err(OpenError::Io(error)) if opening.has_our_seal || self.is_ours()? => {
+                // What bears our seal shows whose directory this is.
+                Err(OpenError::Io(error))
+                    if opening.has_our_seal || (self.is_ours()? && self.is_migrated()) =>
+                {
                     (opening.has_our_seal, unread) = (true, Err(error.into()));
                     Ok(())
                 }
@@ -163,6 +179,17 @@ impl Store {
         self.disk.set_open(true);
         self.guard.open(disk, is_used).inspect_err(|_| *step = guard::NAME)?;
         unread
+    }
+
+    /// True if a segment begins in the present format. None is written before the identity gives that format.
+    fn is_migrated(&self) -> bool {
+        let disk = &*self.disk.inner;
+        let mut names = disk.list().unwrap_or_default();
+        names.sort_unstable();
+        names.iter().rev().filter(|name| segment_number(name).is_some()).any(|name| {
+            let first = disk.open(name).and_then(|file| self.seal.read(&*file, name, 0));
+            first.ok().flatten().is_some_and(|payload| Manifest::is_current(&payload))
+        })
     }
 
     /// Whether the guard or any segment has our seal. If none has, one that is plainly another's is an

@@ -9,6 +9,7 @@ use std::io;
 use super::Store;
 use crate::disk::{Disk, FileId, Lock, is_away, is_gone};
 use crate::error::{Fault, OpenError};
+use crate::identity::Record;
 use crate::mutex::locked;
 use crate::{drain, guard, identity};
 
@@ -192,8 +193,8 @@ impl Store {
         let (disk, (chain, key)) = (&*self.disk.inner, &self.owner);
         let lock = Locked::take(disk)?;
         let was_there = disk.list()?.iter().any(|name| name == identity::NAME);
-        let is_intact =
-            was_there && identity::check(disk, chain, key)? != identity::Record::Damaged;
+        let is_intact = was_there
+            && !matches!(identity::check(disk, chain, key)?, Record::Damaged | Record::Lost);
         if !is_intact && !identity::resembles(disk, chain, key) {
             self.is_ours()?;
         }
