@@ -4,7 +4,7 @@
 //! slot is *provisional*: one validator that is ahead can delay it, or have the poll repeated. That validator may lie,
 //! so its word stops counting once the chain has published enough blocks, which a chain that replays does not.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -56,6 +56,8 @@ pub(super) struct Dating {
     /// The pins in whose polls a peer has claimed a far later slot, each with that slot and the `since` of its lease.
     disputed: BTreeMap<(Root, ClaimKey), (Slot, Time)>,
     provisional: BTreeMap<(Root, ClaimKey), Provisional>,
+    /// The highest slot that a validator has named in its first answer to this process, until a poll has weighed it.
+    first_claimed: Slot,
     /// The time and the slot of the last tick.
     ticked: (Time, Slot),
     /// The last tick at which the slots had outrun their duration, as they do when the chain catches up.
@@ -134,6 +136,7 @@ impl Keeper {
         let polled = polled.map(|poll| Poll { reached: poll.reached.max(known), ..poll });
         let by_clock = |reached| Poll { asked_at: cx.now, reached, lead: 0, claimed: 0 };
         let Some(poll) = Self::slot_by_clock(cx).map(by_clock).or(polled) else { return };
+        self.doubt_restored_pins(cx, known.max(cx.view.reached), poll.lead);
         // The retention of a block that is on its way to the disk counts from its custody event.
         let is_arriving =
             |root| self.saving.buffer.get(root).is_some() && !self.saving.writes.has_failed(cx.now);
@@ -154,6 +157,31 @@ impl Keeper {
                 // No save will follow, and a record with no slot would come back as a new pin.
                 self.record_pin(cx, root);
             }
+            self.review(cx, root);
+        }
+    }
+
+    /// The disk does not say who has missed a pin's poll. So a validator whose first answer is ahead of the `sure` slot
+    /// has the poll repeated for each restored pin that may still be provisional.
+    fn doubt_restored_pins(&mut self, cx: &mut Cx, sure: Slot, lead: Slot) {
+        let (calendar, claimed) = (cx.members.calendar(), &mut self.dating.first_claimed);
+        if std::mem::take(claimed).min(lead) <= *calendar.live(sure).end() {
+            return;
+        }
+        let (mut heights, mut doubted) = (BTreeSet::new(), Vec::new());
+        for (entry, lease) in self.ledger.in_slots(0..lead).rev() {
+            heights.extend(lease.claim.header().map(|header| calendar.height(header.slot)));
+            if heights.len() as u64 > calendar.retained() / 2 {
+                break;
+            } else if lease.claim.key() == ClaimKey::Pinned
+                && lease.since <= self.expiry.started.0
+                && lease.is_owed(cx.now, &self.ledger.retention)
+            {
+                doubted.push(entry.commitment.root());
+            }
+        }
+        for root in doubted {
+            self.ledger.set_slot(cx.now, root, ClaimKey::Pinned, None);
             self.review(cx, root);
         }
     }
@@ -184,6 +212,9 @@ impl Keeper {
     /// Repeats the poll of each pin that got its slot without this validator's answer, if the validator is ahead.
     /// One that is level may have been ahead, if this node's chain has been catching up since.
     pub(crate) fn on_testimony(&mut self, cx: &mut Cx, Testimony { silence, reached }: Testimony) {
+        if silence.start == Time::ZERO {
+            self.dating.first_claimed = self.dating.first_claimed.max(reached);
+        }
         let known = self.highest_slot().max(cx.frontier());
         let Dating { provisional, live_heights, hurried_at, .. } = &mut self.dating;
         let is_ahead = reached > *cx.members.calendar().live(known).end();

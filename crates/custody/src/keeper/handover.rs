@@ -29,6 +29,8 @@ const PEERS_PER_SPARE: usize = 8;
 /// Another peer is asked in place of one that has not linked this long after its first dial.
 const DIAL_PATIENCE: Duration = Duration::from_secs(1);
 const OFFERS_PER_TICK: usize = 4;
+/// A process has linked to the peers that are up within this time of its start.
+const LINKING_TIME: Duration = Duration::from_secs(3);
 
 /// What the disk has of this node's wish to drain or not.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -163,6 +165,24 @@ impl Keeper {
         self.drain.on_link_down(peer, |peers| self.handover.suffice(cx, peers));
     }
 
+    /// True if no quorum's lists can be read. They would only show blocks that this disk lacks, which a wipe cannot lose.
+    fn may_skip_round(&self, cx: &Cx) -> bool {
+        let (state, lists) = (&self.handover, &self.repairing);
+        let has_read_enough = || {
+            let is_read = |peer: &PeerId| {
+                lists.blocks.completed().contains_key(peer) && lists.pins.progress(*peer).is_none()
+            };
+            cx.now - self.expiry.started.0 >= LINKING_TIME
+                && are_enough(cx, &cx.live_peers().filter(is_read).map(|peer| peer.0).collect())
+        };
+        !cx.is_follower()
+            && (cx.view.has_left
+                || cx.members.me().is_none()
+                || state.is_standby
+                || (cx.view.is_partitioned && (state.has_listed || has_read_enough()))
+                || (cx.view.is_behind(cx.members) && lists.has_lists(cx, Time::ZERO)))
+    }
+
     /// Brings the debts up to date with the ledger, the set and the links.
     fn review_debts(&mut self, cx: &Cx) {
         if !self.drain.is_on() {
@@ -174,13 +194,8 @@ impl Keeper {
                 self.drain.add(cx.now, root);
             }
         }
+        self.handover.skips_round = self.may_skip_round(cx);
         let (ledger, state) = (&self.ledger, &mut self.handover);
-        state.skips_round = !cx.is_follower()
-            && (cx.view.has_left
-                || cx.members.me().is_none()
-                || state.is_standby
-                || (state.has_listed && cx.view.is_partitioned)
-                || (cx.view.is_behind(cx.members) && self.repairing.has_lists(cx, Time::ZERO)));
         let silent = self.drain.confirmers().filter(|&peer| !cx.is_live(peer));
         let counted_by = (sure_set(cx), silent.map(|peer| peer.0).collect());
         if state.counted_by != counted_by {

@@ -130,7 +130,7 @@ impl Keeper {
             supplied: BTreeMap::new(),
             on_trust: OnTrust::default(),
             outbox: Outbox::new(u32::from_le_bytes(*session.first_chunk().expect("32 bytes"))),
-            records: Records::default(),
+            records: Records::new(members.key()),
             recording: Recording::default(),
             drain: Drain::default(),
             handover: Handover::default(),
@@ -233,7 +233,7 @@ impl Keeper {
                 self.on_reached(cx, slot);
                 self.downtime.left_in = self.downtime.left_in.and(Some(slot));
             }
-            DiskNews::Pins(records) => self.keep_records(cx, &records),
+            DiskNews::Pins(records) => self.on_records_read(cx, &records),
             DiskNews::PinsSaved(result) => self.on_records_synced(cx, result.is_ok()),
             DiskNews::PinsUnread(is_unread) => self.records.is_unread = is_unread,
             DiskNews::Draining(state) => self.on_draining_synced(cx, state),

@@ -2,6 +2,8 @@
 //!
 //! An owner may lose its disk once its keepers have acknowledged a record, so the answer waits for the sync.
 //! One sync is under way at a time, and all messages that come meanwhile share the next.
+//!
+//! A node with no keepers adds [its own records](super::lost_pins) to the same log.
 
 use swell_types::wire::repair::Repair;
 use swell_types::{PeerId, PinRecord, PublicKey};
@@ -27,6 +29,9 @@ type Batches = std::collections::BTreeMap<(PeerId, PublicKey), Vec<Batch>>;
 pub(super) struct Recording {
     syncing: Batches,
     waiting: Batches,
+    /// This node's own records that wait for the next sync.
+    own: Vec<(PublicKey, PinRecord)>,
+    is_syncing: bool,
 }
 
 impl Keeper {
@@ -60,14 +65,22 @@ impl Keeper {
         }
     }
 
+    pub(super) fn keep_own_record(&mut self, cx: &mut Cx, record: PinRecord) {
+        let record = (cx.members.key(), record);
+        self.keep_records(cx, &[record]);
+        self.recording.own.push(record);
+        self.sync_records(cx);
+    }
+
     fn sync_records(&mut self, cx: &mut Cx) {
-        let Recording { syncing, waiting } = &mut self.recording;
-        if !syncing.is_empty() || waiting.is_empty() {
+        let Recording { syncing, waiting, own, is_syncing } = &mut self.recording;
+        if *is_syncing || (waiting.is_empty() && own.is_empty()) {
             return;
         }
         std::mem::swap(syncing, waiting);
-        let records =
-            Vec::from_iter(syncing.values_mut().flatten().flat_map(|it| it.records.drain(..)));
+        *is_syncing = true;
+        let mut records = std::mem::take(own);
+        records.extend(syncing.values_mut().flatten().flat_map(|it| it.records.drain(..)));
         if records.is_empty() {
             return self.on_records_synced(cx, true);
         }
@@ -76,6 +89,7 @@ impl Keeper {
 
     /// After a failure the owners get no answer, and send their records again.
     pub(super) fn on_records_synced(&mut self, cx: &mut Cx, is_synced: bool) {
+        self.recording.is_syncing = false;
         let synced = std::mem::take(&mut self.recording.syncing);
         for ((peer, owner), batches) in synced.into_iter().filter(|_| is_synced) {
             let mut answer = None;

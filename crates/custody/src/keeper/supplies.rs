@@ -155,6 +155,9 @@ impl Keeper {
 
     /// A pin's record leaves as soon as the pin is synced.
     pub(super) fn record_saved_pins(&mut self, cx: &mut Cx, root: Root, saved: &[Claim]) {
+        if saved.iter().any(|claim| claim.key() == ClaimKey::Pinned) {
+            self.record_pin_at_home(cx, root);
+        }
         if saved.iter().any(|claim| PINS.contains(&claim.key())) {
             self.record_pin(cx, root);
             self.follow_sets(cx);
@@ -188,6 +191,7 @@ impl Keeper {
         if let Some(&Claim::Pinned { floor, takes_room: true, .. }) = pin.map(|it| &it.claim) {
             self.supplied.entry(root).or_insert(floor);
         }
+        self.restore_lost_pin(cx, root);
         if let Some(entry) = self.ledger.get(root)
             && let Some(&Claim::Adopted { from, .. }) =
                 entry.lease(ClaimKey::Adopted).map(|it| &it.claim)
@@ -277,12 +281,12 @@ impl Keeper {
     }
 
     pub(super) fn tick_pins(&mut self, cx: &mut Cx) {
-        if cx.is_follower() {
-            return;
-        }
         self.records.relist(cx.now, &self.ledger.retention);
         let rewrite = self.records.compact(cx.now, &self.ledger.retention, cx.members);
         cx.outputs.extend(rewrite.map(Output::Disk));
+        if cx.is_follower() {
+            return;
+        }
         self.outbox.audit(cx.now);
         self.outbox.settle(cx);
         let mut standing = Vec::from_iter(self.outbox.keepers().filter(|&peer| cx.is_live(peer)));

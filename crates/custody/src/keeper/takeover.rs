@@ -2,6 +2,7 @@
 //!
 //! The drainer gives up its copy on this node's word. So this node signs only for a block that it has just read
 //! back from its disk, for the term that it will really keep, and only if validators will admit it for that term.
+//! An emptied node hears of a block only by its header, so this node first looks for that in the drainer's list.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -17,7 +18,7 @@ use super::supplies::{is_admitted_for, least_weight, weight};
 use super::{Keeper, validator_key};
 use crate::cx::Cx;
 use crate::drain::{NO_TERM, Nonce};
-use crate::ledger::Lease;
+use crate::ledger::{Entry, Lease};
 
 /// So many offers of one peer may wait for their reads, times the chain's scale. It repeats the others.
 const WAITING_OFFERS: usize = 16;
@@ -26,6 +27,8 @@ const READING_BYTES: u64 = 4 << 20;
 const BYTES_PER_TICK: u64 = 32 << 20;
 /// A read of a small block counts for this much.
 const LEAST_READ_BYTES: u64 = 16 << 10;
+/// A header that a list has shown this recently is still among the candidates.
+const RECENT_LIST: Duration = Duration::from_secs(60);
 
 /// The blocks of one offer that this node holds.
 #[derive(Clone, Debug)]
@@ -151,6 +154,9 @@ impl Keeper {
                 if let Some(header) = self.candidates.latest(root) {
                     self.judge(cx, &header);
                 }
+                if self.ledger.get(root).is_some_and(|entry| self.may_lack_header(peer, entry)) {
+                    self.repairing.blocks.begin(cx.now, peer, None);
+                }
             }
         }
         let mut unread = Vec::from_iter(blocks.iter().map(|&(block, term)| (block.root(), term)));
@@ -250,12 +256,26 @@ impl Keeper {
         self.read_offered(cx);
     }
 
+    /// True if this node has adopted a block with no header, and has yet to read whether the drainer lists one.
+    fn may_lack_header(&self, peer: PeerId, entry: &Entry) -> bool {
+        let adopted = entry.lease(ClaimKey::Adopted).filter(|_| entry.latest_slot().is_none());
+        adopted.zip(self.takeovers.drainers.get(&peer)).is_some_and(|(lease, drainer)| {
+            let since = drainer.first_offer_at.max(lease.since.before(RECENT_LIST));
+            self.repairing.blocks.completed().get(&peer) < Some(&since)
+        })
+    }
+
     fn can_confirm(&self, cx: &Cx, peer: PeerId, (root, term): (Root, Term)) -> bool {
         self.ledger.get(root).is_some_and(|entry| {
-            let mut synced = entry.latest().filter_map(|lease| entry.synced(lease.claim.key()));
+            let synced = || entry.latest().filter_map(|lease| entry.synced(lease.claim.key()));
+            let has_any_header = match entry.latest_slot() {
+                Some(_) => synced().any(|it| it.lease.claim.signed().is_some()),
+                None => !self.may_lack_header(peer, entry),
+            };
             self.may_take_over(cx, term)
+                && has_any_header
                 && self.servable(root).len() >= entry.k()
-                && synced.any(|it| it.can_rebuild() && self.covers(cx, peer, it.lease, term))
+                && synced().any(|it| it.can_rebuild() && self.covers(cx, peer, it.lease, term))
         })
     }
 

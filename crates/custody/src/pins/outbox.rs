@@ -202,7 +202,7 @@ impl Outbox {
         self.is_awaited |= !to_widen.is_empty();
         to_widen.into_iter().for_each(|root| self.push(cx.now, root, Reach::All));
         let is_worth_waiting = match is_cut_off {
-            true => self.current > 0 && !quorum::is_own(cx.members),
+            true => self.current > 0,
             false => self.is_awaited && (waited < 2 * PATIENCE || !self.have_several(cx)),
         };
         self.is_awaited =

@@ -51,6 +51,8 @@ struct Owner {
 
 #[derive(Clone, Debug, Default)]
 pub struct Records {
+    /// This node's key, which has records here if it has no other keeper.
+    own_key: Option<PublicKey>,
     owners: BTreeMap<PublicKey, Owner>,
     count: usize,
     latest_slot: Slot,
@@ -62,6 +64,10 @@ pub struct Records {
 }
 
 impl Records {
+    pub fn new(own_key: PublicKey) -> Self {
+        Self { own_key: Some(own_key), ..Self::default() }
+    }
+
     /// Keeps a record. `reached` is the latest slot that the chain is known to have reached.
     pub fn insert(
         &mut self,
@@ -128,7 +134,7 @@ impl Records {
         Some(self.owners.get(&owner)?.records.get(&root)?.at(now))
     }
 
-    /// The validators whose pins of a root are in force.
+    /// The other validators whose pins of a root are in force.
     pub fn owners_of(
         &self,
         now: Time,
@@ -138,7 +144,8 @@ impl Records {
         let has_pin = move |it: &Owner| {
             it.records.get(&root).is_some_and(|it| it.is_in_force(now, retention))
         };
-        self.owners.iter().filter(move |it| has_pin(it.1)).map(|it| *it.0)
+        let owners = self.owners.iter().filter(move |it| has_pin(it.1)).map(|it| *it.0);
+        owners.filter(|&key| Some(key) != self.own_key)
     }
 
     /// The latest slot of any record.

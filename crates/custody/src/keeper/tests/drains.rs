@@ -1,6 +1,7 @@
 //! When a disk may go.
 
 mod debts;
+mod waits;
 
 use swell_types::Term;
 use swell_types::wire::List;
@@ -153,11 +154,7 @@ fn one_key_has_room_for_about_a_thousand_of_the_largest_blocks() {
 
 #[test]
 fn a_wiped_node_takes_back_the_blocks_that_it_drained_to_a_joiner() {
-    let mut net = Net::new(2, 0, by_default);
-    let mut validators = net.epoch.roster().validators().to_vec();
-    validators[0].stake = 3;
-    let roster = swell_types::Roster::new(validators).unwrap();
-    net.epoch = Arc::new(Epoch::first(0, roster, [1; 32], Arc::new(Listed(vec![0]))));
+    let mut net = with_stakes(&[3, 1]);
     net.replace_sets(&[(0, 0..1), (10, 0..2)], false);
     let root = published(&mut net, [0]);
     net.advance(140);

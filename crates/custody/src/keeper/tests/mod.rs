@@ -31,6 +31,16 @@ fn only_slots_count(config: &mut Config) {
     config.retained_slots = Some(100);
 }
 
+/// A network whose sets will have these stakes, once [`Net::replace_sets`] has made them.
+fn with_stakes(stakes: &[u64]) -> Net {
+    let mut net = Net::new(stakes.len(), 0, by_default);
+    let mut validators = net.epoch.roster().validators().to_vec();
+    validators.iter_mut().zip(stakes).for_each(|(validator, &stake)| validator.stake = stake);
+    let roster = swell_types::Roster::new(validators).unwrap();
+    net.epoch = Arc::new(Epoch::first(0, roster, [1; 32], Arc::new(Listed(vec![0]))));
+    net
+}
+
 fn published(net: &mut Net, to: impl IntoIterator<Item = usize>) -> Root {
     let root = net.block(100);
     net.publish(root, to);

@@ -1,5 +1,6 @@
 //! A node that is ready after a wipe has every pin that it had confirmed, if another holder is up.
 
+mod alone;
 mod records;
 
 use std::time::Duration;

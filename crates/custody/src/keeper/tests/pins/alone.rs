@@ -1,0 +1,84 @@
+//! Pins that no keeper, or no quorum, has heard of.
+
+use super::*;
+
+#[test]
+fn a_node_with_two_thirds_of_the_stake_is_not_ready_with_an_unrecorded_pin() {
+    let mut net = with_stakes(&[7, 2, 1]);
+    net.replace_sets(&[(0, 0..3)], false);
+    let root = supplied(&mut net, [1]);
+    net.cut(0);
+    net.run(10);
+    assert!(!net.keeper(0).status().refilling);
+    net.supply(0, root).unwrap();
+    assert!(!net.run_until(60, |net| !net.keeper(0).status().refilling));
+    // One keeper ends the wait.
+    net.stop(2);
+    net.nodes[0].is_cut_off = false;
+    net.wait_until_ready(0);
+    net.wipe(0);
+    assert_ready_with(&mut net, &[root]);
+}
+
+#[test]
+fn a_node_with_no_keepers_keeps_a_block_whose_renewal_its_disk_has_lost() {
+    let mut net = Net::new(1, 0, only_slots_count);
+    let [renewed, other] = [0; 2].map(|_| supplied(&mut net, [0]));
+    net.run(700);
+    let before = net.nodes[0].disk.roots[&renewed].clone();
+    walk(&mut net, 20);
+    net.supply(0, renewed).unwrap();
+    net.run(5);
+    net.stop(0);
+    net.nodes[0].disk.roots.insert(renewed, before);
+    net.start(0);
+    walk(&mut net, 99);
+    assert!(net.hold([0], renewed) && !net.hold([0], other));
+    assert_eq!(net.listing(0, renewed).unwrap().slot, Some(21));
+    walk(&mut net, 20);
+    assert!(net.run_until(100, is_empty));
+}
+
+#[test]
+fn a_pin_counts_from_the_slot_of_a_leader_that_returns_after_a_restart() {
+    for (lead, seconds) in [(40, 0), (40, 20), (500, 20)] {
+        let mut net = Net::new(4, 0, only_slots_count);
+        net.run(10);
+        net.cut(3);
+        net.tell(3, net.slot + lead);
+        let root = supplied(&mut net, [0]);
+        net.run(20);
+        net.restart(0);
+        net.run(seconds);
+        net.nodes[3].is_cut_off = false;
+        net.run(10);
+        walk(&mut net, lead + 99);
+        assert!(!net.listing(0, root).unwrap().chunks.is_empty(), "{lead}, {seconds}");
+        walk(&mut net, 60);
+        assert!(net.run_until(2000, is_empty), "{lead}, {seconds}");
+    }
+}
+
+/// Nothing outside the lost disk differs from a history with no such supply.
+#[test]
+#[should_panic(expected = "no keeper has heard of it")]
+fn known_issue_cut_supply_a_wiped_node_takes_back_what_it_was_supplied_with_while_cut_off() {
+    let mut net = Net::new(4, 0, by_default);
+    net.cut(0);
+    let root = confirmed(&mut net, 1);
+    net.wipe(0);
+    net.nodes[0].is_cut_off = false;
+    net.wait_until_ready(0);
+    assert!(net.hold([0], root), "no keeper has heard of it");
+}
+
+/// Every node gets the same inputs as on a chain that really is in slot 1 at the supply.
+#[test]
+#[should_panic(expected = "it has counted from slot 1")]
+fn known_issue_untold_supply_a_pin_counts_from_a_slot_that_no_node_was_told() {
+    let (mut net, untold_slots) = (Net::new(4, 0, only_slots_count), 50);
+    let root = supplied(&mut net, [0]);
+    net.run(20);
+    walk(&mut net, untold_slots + 99);
+    assert!(!net.listing(0, root).unwrap().chunks.is_empty(), "it has counted from slot 1");
+}
