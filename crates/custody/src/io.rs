@@ -29,6 +29,8 @@ pub enum Input {
     Standby(bool),
     /// A message on a connection that is set aside, since the process at one end is on standby.
     Spare(PeerId, Box<Spare>),
+    /// A validator has refused this node's key, and has named the slot by which its own blocks expire.
+    Refused(PeerId, Slot),
     /// News from the disk.
     Disk(DiskNews),
 }

@@ -85,6 +85,7 @@ impl Parts {
             Input::Drain(is_draining) => self.keeper.set_draining(cx, is_draining),
             Input::Standby(is_standby) => self.keeper.set_standby(is_standby),
             Input::Spare(peer, message) => self.keeper.on_spare(cx, peer, *message),
+            Input::Refused(peer, slot) => self.keeper.on_refused(peer, slot),
             Input::Disk(news) => {
                 let running = self.keeper.fetch_count();
                 self.keeper.on_disk(cx, news);

@@ -57,6 +57,8 @@ pub(super) struct Handover {
     has_listed: bool,
     /// A process on standby can read no lists. What else its key has confirmed is its twin's to keep.
     is_standby: bool,
+    /// The slot that each validator has named in its last refusal of this key. A leaver hears no other.
+    refusals: BTreeMap<PeerId, Slot>,
 }
 
 /// True if the set in force may be one that this node was not given.
@@ -91,6 +93,14 @@ fn are_enough(cx: &Cx, peers: &IndexSet) -> bool {
 }
 
 impl Handover {
+    /// A slot that over a third of the stake has named in its refusals. This node's chain may have stopped before their set.
+    fn refused_in(&self, cx: &Cx) -> Option<Slot> {
+        let first = cx.quorum.epoch().first_slot();
+        let sets = cx.members.epochs().iter().filter(|set| set.first_slot() >= first);
+        let named = || self.refusals.iter().map(|(&peer, &slot)| (peer, slot));
+        sets.filter_map(|set| quorum::honest_max(set, named())).max()
+    }
+
     fn suffice(&self, cx: &Cx, confirmers: &IndexSet) -> bool {
         let (set, silent) = &self.counted_by;
         *set == Some(cx.quorum.epoch().fingerprint())
@@ -147,6 +157,10 @@ impl Keeper {
         self.handover.is_standby = is_standby;
     }
 
+    pub(crate) fn on_refused(&mut self, peer: PeerId, slot: Slot) {
+        self.handover.refusals.insert(peer, slot);
+    }
+
     /// Stops waiting for the parts of blocks that repair has sought in vain, and that have been `lost` since a time.
     /// No peer could ever confirm such a block. A supplied block was confirmed whole, so the drain goes on naming it.
     pub(crate) fn waive_parts(&mut self, lost: impl Fn(Root, Time) -> bool) {
@@ -179,6 +193,7 @@ impl Keeper {
             && (cx.view.has_left
                 || cx.members.me().is_none()
                 || state.is_standby
+                || state.refused_in(cx).is_some()
                 || (cx.view.is_partitioned && (state.has_listed || has_read_enough()))
                 || (cx.view.is_behind(cx.members) && lists.has_lists(cx, Time::ZERO)))
     }
@@ -194,6 +209,10 @@ impl Keeper {
                 self.drain.add(cx.now, root);
             }
         }
+        // A dial that is refused can seem to succeed, but it never has a round trip.
+        self.handover.refusals.retain(|&peer, _| cx.link(peer).is_none_or(|it| it.rtt.is_none()));
+        let refused_in = self.handover.refused_in(cx).filter(|_| !cx.is_follower());
+        let first_retained = cx.members.calendar().oldest(refused_in.unwrap_or(0));
         self.handover.skips_round = self.may_skip_round(cx);
         let (ledger, state) = (&self.ledger, &mut self.handover);
         let silent = self.drain.confirmers().filter(|&peer| !cx.is_live(peer));
@@ -208,7 +227,9 @@ impl Keeper {
                 ledger.get(root).is_some_and(is_on_disk) || self.saving.buffer.get(root).is_some();
             // A follower confirms only supplies. Nobody takes those over, so they must expire.
             let is_pinned = ledger.get(root).is_some_and(|it| it.lease(ClaimKey::Pinned).is_some());
-            (!debt.is_undated && is_term_over(cx, debt.slot, debt.until))
+            let is_over = is_term_over(cx, debt.slot, debt.until)
+                || (cx.now >= debt.until && debt.slot < first_retained);
+            (!debt.is_undated && is_over)
                 || (cx.is_follower() && !is_pinned)
                 || (!is_held && self.jobs.is_unawaited(root))
         };

@@ -94,7 +94,7 @@ impl Keeper {
     }
 
     /// A block's header, and the milliseconds for which it is still owed, with any [`UNVOUCHED`].
-    fn item(&self, cx: &Cx, block: BlockId) -> Option<(Header, u64)> {
+    pub(super) fn item(&self, cx: &Cx, block: BlockId) -> Option<(Header, u64)> {
         let entry = self.ledger.get(block.root)?;
         let vouches = entry.leases_of(block).any(|it| it.claim.header().is_some());
         let mark = if vouches { 0 } else { UNVOUCHED };
@@ -151,7 +151,7 @@ impl Keeper {
         }
     }
 
-    fn on_listed(
+    pub(super) fn on_listed(
         &mut self,
         cx: &mut Cx,
         peer: PeerId,

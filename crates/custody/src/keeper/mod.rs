@@ -166,6 +166,9 @@ impl Keeper {
                 Control::Lookup { message: Lookup::Found { found } } => {
                     self.jobs.on_reply(found.root, *peer, found.reply);
                 }
+                Control::Lookup { message: Lookup::Find { find } } => {
+                    self.pass_on_search(cx, find.root)
+                }
                 _ => {}
             },
             Report::Header(header) => {

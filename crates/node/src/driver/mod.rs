@@ -242,13 +242,17 @@ impl Host for Driver {
     }
 
     fn receive(&mut self) -> bool {
+        let members = self.engine.swarm().live().members();
+        self.transport.slot = members.expiry_slot(members.slot());
         self.transport.receive(self.now, self.send_room())
     }
 
     fn poll_input(&mut self) -> Option<Input> {
         let beacon = self.transport.poll_beacon().map(|(peer, it)| Input::Beacon(peer, it));
         let spare = |(peer, message)| custody::Input::Spare(peer, message).into();
+        let refused = |(peer, slot)| custody::Input::Refused(peer, slot).into();
         beacon
+            .or_else(|| self.transport.refusals.pop_first().map(refused))
             .or_else(|| self.transport.poll_spare().map(spare))
             .or_else(|| self.transport.poll_input().map(Input::Live))
     }

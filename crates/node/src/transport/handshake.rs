@@ -254,6 +254,16 @@ impl Transport {
     }
 }
 
+/// The slot that the other end has named, if it has refused our key.
+pub fn refused_in(error: &ConnectionError) -> Option<swell_protocol::Slot> {
+    match error {
+        ConnectionError::ApplicationClosed(close) if close.error_code == STRANGER.into() => {
+            str::from_utf8(&close.reason).ok()?.parse().ok()
+        }
+        _ => None,
+    }
+}
+
 /// Whether the two ends are of different chains.
 pub fn is_mismatch(error: &ConnectionError) -> bool {
     let code = match error {

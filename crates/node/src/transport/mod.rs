@@ -60,7 +60,7 @@ use bytes::BytesMut;
 use quinn_proto::{Connection, ConnectionHandle, DatagramEvent, Event};
 use swell_protocol::live::Input;
 use swell_protocol::wire::Packet;
-use swell_protocol::{ChainId, Epoch, PeerId, PublicKey, SecretKey, Time};
+use swell_protocol::{ChainId, Epoch, PeerId, PublicKey, SecretKey, Slot, Time};
 
 use crate::clock::Now;
 use crate::followers::Seats;
@@ -104,6 +104,10 @@ pub struct Transport {
     epochs: Vec<Arc<Epoch>>,
     /// So may these followers.
     pub seats: Seats,
+    /// The slot that this node names when it refuses a key. A leaver learns from it that its blocks have expired.
+    pub slot: Slot,
+    /// The slots that peers have named when they refused this node's key, until the driver takes them.
+    pub refusals: BTreeMap<PeerId, Slot>,
     settings: QuicSettings,
     endpoint: Endpoint,
     clock: QuicClock,
@@ -151,6 +155,8 @@ impl Transport {
         Self {
             key,
             epochs: Vec::new(),
+            slot: 0,
+            refusals: BTreeMap::new(),
             seats: Seats::default(),
             endpoint: settings.endpoint(),
             passes: settings.passes(),
@@ -380,6 +386,10 @@ impl Transport {
                 }
                 Some(Event::ConnectionLost { reason }) => {
                     let remote = session.remote();
+                    if let Stage::Unconfirmed(peer) | Stage::Settled(peer) = session.stage {
+                        self.refusals
+                            .extend(handshake::refused_in(&reason).map(|slot| (peer, slot)));
+                    }
                     self.explain(now, remote, &reason);
                     self.lose(now, handle, DONE);
                 }
@@ -484,7 +494,8 @@ impl Transport {
                 self.helpers.finish_sending(handle);
             }
         }
-        session.close(now, &mut self.wire, reason);
+        let phrase = if reason == STRANGER { self.slot.to_string() } else { String::new() };
+        session.close(now, &mut self.wire, reason, phrase.into());
         self.endpoint.forget(handle);
         self.twins.forget(handle);
         let Some(peer) = session.peer() else { return };

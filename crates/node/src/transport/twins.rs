@@ -121,7 +121,7 @@ impl Transport {
     /// Takes a packet of a connection that is set aside. It may also be one from when that was a link.
     pub(super) fn on_aside_packet(&mut self, peer: PeerId, packet: &[u8]) {
         if let Ok(message) = Spare::decoded(packet)
-            && matches!(message, Spare::Ask { .. } | Spare::Want { .. }) == self.twins.is_standby
+            && message.is_question() == self.twins.is_standby
         {
             self.twins.messages.push_back((peer, Box::new(message)));
         }

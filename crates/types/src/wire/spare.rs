@@ -4,8 +4,9 @@
 use bytes::Bytes;
 use swell_codec::{Commitment, Root};
 
-use super::wire_enum;
-use crate::{IndexSet, Term};
+use super::repair::{HEADERS_PER_PAGE, Ranges};
+use super::{List, wire_enum};
+use crate::{BlockId, Header, IndexSet, Term};
 
 wire_enum! {
     /// A message between a process on standby and a peer.
@@ -20,5 +21,16 @@ wire_enum! {
         0x73 => Proof { group: u32, bytes: Bytes },
         /// A chunk of that block.
         0x74 => Chunk { index: u32, bytes: Bytes },
+        /// Asks for the first headers in the ranges whose digests differ. `id` salts the digests.
+        0x75 => Compare { id: u32, ranges: Ranges },
+        /// The answer to the `Compare` that began `after` this item. A page that is not full is the last.
+        0x76 => Page { after: Option<BlockId>, headers: List<(Header, u64), HEADERS_PER_PAGE> },
+    }
+}
+
+impl Spare {
+    /// True if the message goes to the process on standby.
+    pub fn is_question(&self) -> bool {
+        matches!(self, Self::Ask { .. } | Self::Want { .. } | Self::Compare { .. })
     }
 }

@@ -11,6 +11,7 @@ mod proposers;
 mod remains;
 mod rig;
 mod sets;
+mod standbys;
 mod terms;
 
 use std::sync::Arc;

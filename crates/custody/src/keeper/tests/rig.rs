@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use swell_codec::{Encoded, Root, Verdict};
 use swell_types::seam::{Command, Fetch, Goal, Link, Links, Priority, Progress, Report};
-use swell_types::wire::Control;
 use swell_types::wire::repair::Repair;
+use swell_types::wire::{Control, Spare};
 use swell_types::*;
 
 use crate::{Custody, DiskJob, DiskNews, Input, Keeper, Listing, Output, SupplyError};
@@ -64,6 +64,8 @@ pub struct Node {
     pub supplied: Vec<(Root, Result<(), SupplyError>)>,
     /// The roots whose supplies may be answered.
     pub recorded: Vec<Root>,
+    /// While this is set, the messages for connections that are set aside wait here.
+    pub aside: Option<Vec<Spare>>,
 }
 
 #[derive(Clone, Debug)]
@@ -522,6 +524,9 @@ impl Net {
                 Output::Disk(job) => self.write(node, job),
                 Output::Supplied(root, result) => self.nodes[node].supplied.push((root, result)),
                 Output::Recorded(root) => self.nodes[node].recorded.push(root),
+                Output::Spare(_, message) => {
+                    self.nodes[node].aside.iter_mut().for_each(|it| it.push((*message).clone()));
+                }
                 Output::Event(event) => self.nodes[node].events.push(event),
                 _ => {}
             }

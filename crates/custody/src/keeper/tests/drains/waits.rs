@@ -53,3 +53,27 @@ fn a_joiner_confirms_no_block_before_it_has_read_the_drainers_headers() {
     net.wait_until_ready(0);
     assert!(net.hold([0], root));
 }
+
+#[test]
+fn a_leaver_whose_chain_has_stopped_learns_from_refusals_that_its_blocks_have_expired() {
+    for does_restart in [false, true] {
+        let mut net = Net::new(5, 0, only_slots_count);
+        net.replace_sets(&[(0, 0..5), (20, 0..4)], false);
+        net.advance(18);
+        published(&mut net, 0..5);
+        net.advance(3);
+        net.run(5);
+        net.cut(4);
+        if does_restart {
+            net.stop(4);
+            net.start_untold(4);
+        }
+        assert!(!drains(&mut net, 4));
+        // Peers that lack the old set refuse it early, and one of them lies.
+        (0..4).for_each(|peer| net.input(4, Input::Refused(PeerId(peer), 100)));
+        net.input(4, Input::Refused(PeerId(0), 5000));
+        assert!(!drains(&mut net, 4));
+        net.input(4, Input::Refused(PeerId(1), 130));
+        assert!(drains(&mut net, 4), "{does_restart}");
+    }
+}
