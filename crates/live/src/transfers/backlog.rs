@@ -103,7 +103,12 @@ impl Transfers {
     pub fn own_backlog(&self, now: Time, rate: f64, env: &Env) -> Duration {
         let (mut bytes, mut oldest) = (0, Duration::ZERO);
         // Blocks from an outage may never leave, and go last.
-        for transfer in self.memory.iter().filter(|it| self.presence.covers(it.id().slot)) {
+        let members = &env.peers.members;
+        let is_awaited = |slot| {
+            self.presence.covers(slot)
+                && members.epoch_of(slot).is_some_and(|epoch| members.count_others(epoch) > 0)
+        };
+        for transfer in self.memory.iter().filter(|it| is_awaited(it.id().slot)) {
             if let Some(chunks @ 1..) = transfer.seeder().map(|it| it.undelivered_chunks()) {
                 bytes += chunks as usize * transfer.held().layout().chunk_bytes();
                 oldest = oldest.max(transfer.age(now));

@@ -10,7 +10,9 @@ use crate::common::{Cluster, PATIENCE, block};
 #[tokio::test]
 async fn blocks_that_have_nowhere_to_go_are_no_backlog() {
     let cluster = Cluster::new(1);
-    let node = &cluster.start().await[0];
+    let builder = cluster.builder(0).slot_duration(Duration::from_millis(500));
+    let node = builder.max_up_mbps(100.0).start().unwrap();
+    node.ready().await.unwrap();
     for slot in 1..=12 {
         node.advance_slot(slot).await.unwrap();
         node.publish(slot, block(slot as u8, 1_000_000)).await.unwrap();
