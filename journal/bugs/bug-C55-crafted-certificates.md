@@ -6,8 +6,8 @@
 
 **Cause.** Five bytes can stand for a bitmap of 8 kB, runs could repeat, and all was decoded on the API's thread with no limit.
 
-**Fix.** One certificate is decoded at a time, on another thread, and those that wait share 82 MB. Each index is inserted once.
+**Fix.** Receipts are counted before they are decoded, and may not outnumber the slot's validators. One certificate is decoded at a time, on another thread, and each index is inserted once. Decoding one at a time alone had left 360 MB.
 
-**Test.** `mistakes::a_certificate_that_would_fill_the_memory_is_refused_as_it_is_decoded`. Only the script shows the stall.
+**Tests.** `more_receipts_than_the_set_has_validators_are_refused_before_they_are_decoded`. Only the script shows the stall.
 
-**Cost.** Decoding is serial. The one certificate that is being decoded can still take 330 MB.
+**Cost.** Decoding is serial, and JSON is read twice. A certificate can take 8 kB for each validator.
