@@ -6,8 +6,8 @@
 
 **Cause.** A failed write of the new identity was only logged, and never tried again.
 
-**Fix.** A directory whose identity gives an earlier format is only read until the new one is synced. The store reports the fault, and keeps trying.
+**Fix.** A directory whose identity gives an earlier format is only read until the new one is synced. The store reports the fault, and keeps trying. So it is if the identity is unread, or is lost and cannot be written, unless a segment shows that the directory has been migrated.
 
-**Test.** `nothing_is_saved_until_the_new_identity_is_synced`.
+**Tests.** `nothing_is_saved_until_the_new_identity_is_synced`, `nothing_is_saved_while_an_old_directorys_identity_…`.
 
-**Cost.** An upgraded node neither saves nor signs while it cannot write that file.
+**Cost.** An upgraded node neither saves nor signs while it cannot write that file. Nor does a node with no custody, while it cannot read it.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use swell_codec::Root;
 use swell_types::{IndexSet, PeerId, Slot, Term, Time};
 
-use crate::ledger::{Lease, Ledger, in_turn};
+use crate::ledger::{Lease, Ledger, Left, in_turn};
 
 /// After a pass through the open roots, a peer gets the next offer this much later.
 const OFFER_AGAIN: Duration = Duration::from_millis(500);
@@ -34,6 +34,7 @@ pub struct Debt {
     pub is_undated: bool,
     /// True if the node has only a part of the block, and nobody can rebuild it.
     is_waived: bool,
+    is_prolonged: bool,
     confirmers: IndexSet,
 }
 
@@ -47,6 +48,7 @@ impl Debt {
         self.slot = self.slot.max(slot.unwrap_or(0));
         self.until = self.until.max(lease.owed_until);
         self.is_undated |= slot.is_none();
+        self.is_prolonged |= lease.is_prolonged;
     }
 }
 
@@ -93,7 +95,8 @@ impl Drain {
     pub fn term(&self, now: Time, root: Root) -> Option<Term> {
         let debt = self.debts.get(&root).filter(|_| !self.added.contains(&root))?;
         let slot = (!debt.is_undated).then_some(debt.slot);
-        Some(Term { slot, left_ms: (debt.until - now).as_millis() as u64 })
+        let left = Left { time: debt.until - now, is_prolonged: debt.is_prolonged };
+        Some(Term { slot, left_ms: left.to_ms() })
     }
 
     /// Gives new debts their terms. Of the others, it lets some follow their pins, which get their slots late, and

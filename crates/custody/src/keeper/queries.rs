@@ -131,8 +131,9 @@ impl Keeper {
         let first_listed = members.calendar().oldest_listed(
             members.expiry_slot(view.least.unwrap_or(Slot::MAX).min(members.slot())),
         );
-        let is_expired =
-            |lease: &Lease| lease.claim.signed().is_some_and(|it| it.slot < first_listed);
+        let is_expired = |lease: &Lease| {
+            lease.claim.signed().is_some() && lease.owed_slot() < Some(first_listed)
+        };
         if !entry.is_owed(now, &self.ledger.retention) {
             return Some(nothing);
         } else if members.follows_clock()

@@ -6,11 +6,12 @@
 //! A node with no keepers adds [its own records](super::lost_pins) to the same log.
 
 use swell_types::wire::repair::Repair;
-use swell_types::{PeerId, PinRecord, PublicKey};
+use swell_types::{PeerId, PinRecord, PublicKey, Term};
 
 use super::{Keeper, validator_key};
 use crate::DiskJob;
 use crate::cx::Cx;
+use crate::ledger::within_longest;
 
 /// So many messages of one owner may wait for a sync. It sends the others again.
 const MAX_WAITING: usize = 256;
@@ -60,8 +61,14 @@ impl Keeper {
 
     pub(super) fn keep_records(&mut self, cx: &Cx, records: &[(PublicKey, PinRecord)]) {
         let reached = self.expiry.reached.max(cx.frontier());
-        for &record in records {
-            self.records.insert(cx.now, record, reached, &self.ledger.retention);
+        for &(owner, mut record) in records {
+            let Term { slot, left_ms } = within_longest(record.term, cx);
+            record.term.left_ms = left_ms;
+            // No retention reaches so far, so the record ends as any with a false slot does.
+            if slot != record.term.slot && cx.view.is_caught_up(cx.members) {
+                record.term.left_ms = 0;
+            }
+            self.records.insert(cx.now, (owner, record), reached, &self.ledger.retention);
         }
     }
 

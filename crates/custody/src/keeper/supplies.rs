@@ -12,7 +12,7 @@ use super::repairing::Round;
 use super::{Keeper, validator_key};
 use crate::Output;
 use crate::cx::{Cx, LINGER, PRICE_PER_TICK};
-use crate::ledger::{Entry, PINS, longer};
+use crate::ledger::{Entry, Left, PINS, longer, within_longest};
 use crate::pins::{self, Reach};
 use crate::writes::Supply;
 
@@ -314,16 +314,19 @@ impl Keeper {
     /// Returns false if there is no room for it now.
     pub(super) fn on_own_record(&mut self, cx: &mut Cx, peer: PeerId, record: &PinRecord) -> bool {
         let Some(keeper) = validator_key(cx, peer) else { return true };
-        let (root, term) = (record.commitment.root(), record.term);
+        // The tag covers the slot, but not the time.
+        let term = Term { slot: record.term.slot, ..within_longest(record.term, cx) };
+        let root = record.commitment.root();
         let own_slots = self.ledger.get(root).into_iter().flat_map(|entry| {
-            PINS.into_iter().filter_map(|key| Some(entry.lease(key)?.claim.slot()))
+            PINS.into_iter().filter_map(|key| Some(entry.lease(key)?.owed_slot()))
         });
         let end = |slot: Option<Slot>| slot.unwrap_or(Slot::MAX);
         let is_covered = own_slots.map(end).max() >= Some(end(term.slot));
         let oldest = cx.members.calendar().oldest_for_clients(cx.frontier());
         let is_expired = end(term.slot) < oldest;
         let is_over = is_expired
-            && (term.left_ms == 0 || self.ledger.tombstones.covers(root, end(term.slot)));
+            && (Left::of(term).time.is_zero()
+                || self.ledger.tombstones.covers(root, end(term.slot)));
         if is_covered || is_over || !pins::is_own(cx.config, record) {
             return true;
         }
@@ -352,7 +355,14 @@ impl Keeper {
         let mut term = Term { slot: term.slot.or(Self::slot_by_clock(cx)), ..term };
         let root = block.root();
         if let Some(earlier) = self.ledger.get(root).and_then(|it| it.lease(ClaimKey::Adopted)) {
-            term = longer(term, earlier.term(cx.now));
+            term = longer(
+                term,
+                if earlier.has_shifted_slot() {
+                    earlier.whole_term(cx.now)
+                } else {
+                    earlier.term(cx.now)
+                },
+            );
         }
         let Term { slot, left_ms } = term;
         self.ledger.claim(cx.now, block, Claim::Adopted { from, slot, left_ms });

@@ -18,7 +18,7 @@ use super::supplies::{is_admitted_for, least_weight, weight};
 use super::{Keeper, validator_key};
 use crate::cx::Cx;
 use crate::drain::{NO_TERM, Nonce};
-use crate::ledger::{Entry, Lease};
+use crate::ledger::{Entry, Lease, Left};
 
 /// So many offers of one peer may wait for their reads, times the chain's scale. It repeats the others.
 const WAITING_OFFERS: usize = 16;
@@ -101,11 +101,22 @@ fn is_ahead(cx: &Cx, term: Term) -> bool {
     term.slot.is_none_or(|slot| slot > *cx.members.calendar().live(cx.frontier()).end())
 }
 
+/// The same term, for the present retention to cut.
+pub(super) fn plain(term: Term) -> Term {
+    Term { left_ms: Left { is_prolonged: false, ..Left::of(term) }.to_ms(), ..term }
+}
+
 impl Keeper {
     /// True if a claim keeps its root for as much of an offered term as this node ever promises. A slot that the
     /// chain has not reached is covered by a claim which has taken its own slot since the offer.
     fn covers(&self, cx: &Cx, peer: PeerId, lease: &Lease, term: Term) -> bool {
         let (retention, key) = (&self.ledger.retention, validator_key(cx, peer));
+        if let Left { time, is_prolonged: true } = Left::of(term) {
+            let until = lease.kept_until.min(lease.owed_until + retention.margin());
+            return term.slot.is_some()
+                && lease.owed_slot() >= term.slot
+                && cx.now + time <= until.max(cx.now);
+        }
         let is_fresh = matches!(lease.claim, Claim::Adopted { from, .. } if Some(from) == key)
             && self
                 .takeovers
@@ -118,6 +129,25 @@ impl Keeper {
         ((is_fresh && is_ahead(cx, term))
             || lease.claim.slot().is_none_or(|own| term.slot.is_some_and(|slot| own >= slot)))
             && cx.now + left <= lease.kept_until.min(lease.owed_until + margin).max(cx.now)
+    }
+
+    /// The term for which this node would adopt an offered block. A prolonged one must fit the present retention, or
+    /// outlast a prolonged claim of this node's own by no more than that. Otherwise a liar could fill the disk.
+    fn grant(&self, cx: &Cx, entry: Option<&Entry>, term: Term) -> Option<Term> {
+        let (retention, Left { time, is_prolonged }) = (&self.ledger.retention, Left::of(term));
+        if !is_prolonged || (!is_ahead(cx, term) && time <= retention.promised()) {
+            return Some(plain(term));
+        }
+        let is_near = |lease: &Lease| {
+            lease.is_prolonged
+                && !lease.has_shifted_slot()
+                && term
+                    .slot
+                    .zip(lease.owed_slot())
+                    .is_some_and(|(slot, own)| slot <= last_slot_kept(cx, own))
+                && cx.now + time <= lease.owed_until.max(cx.now) + retention.kept()
+        };
+        entry?.latest().any(is_near).then_some(term)
     }
 
     fn may_take_over(&self, cx: &Cx, term: Term) -> bool {
@@ -143,11 +173,14 @@ impl Keeper {
             let (root, entry) = (commitment.root(), self.ledger.get(commitment.root()));
             let is_covered =
                 entry.is_some_and(|it| it.latest().any(|it| self.covers(cx, peer, it, term)));
+            let granted = self.grant(cx, entry, term);
             let fits = entry.is_some()
                 || (room > 0 && commitment.layout().block_bytes() <= cx.config.max_block_bytes);
-            room -= usize::from(fits && entry.is_none());
+            let granted = granted.filter(|_| fits);
+            room -= usize::from(granted.is_some() && entry.is_none());
             if self.may_take_over(cx, term)
-                && (is_covered || (fits && self.adopt_offered(cx, key, commitment, term)))
+                && (is_covered
+                    || granted.is_some_and(|term| self.adopt_offered(cx, key, commitment, term)))
             {
                 self.fetch_offered(cx, peer, root);
                 // This node may have passed the header over, as that of a set which it was not in.
@@ -193,7 +226,7 @@ impl Keeper {
         if is_overdue || self.is_full(cx) || !self.take_on_trust(cx, key, root, bytes) {
             return false;
         }
-        let slot = term.slot.filter(|_| !is_ahead(cx, term));
+        let slot = term.slot.filter(|_| !is_ahead(cx, term) || Left::of(term).is_prolonged);
         self.adopt(cx, block, key, Term { slot, ..term });
         true
     }
@@ -293,7 +326,10 @@ impl Keeper {
         blocks.retain(|&block| self.can_confirm(cx, peer, block));
         for (_, term) in &mut blocks {
             term.slot = Some(last_slot_kept(cx, term.slot.unwrap_or(0)));
-            term.left_ms = term.left_ms.min(self.ledger.retention.promised().as_millis() as u64);
+            if !Left::of(*term).is_prolonged {
+                term.left_ms =
+                    term.left_ms.min(self.ledger.retention.promised().as_millis() as u64);
+            }
         }
         if !blocks.is_empty() {
             cx.answer(peer, signed(cx, key, nonce, blocks));

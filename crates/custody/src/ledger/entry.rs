@@ -10,7 +10,7 @@ use swell_types::{
     Slot, Term, Time, Timing,
 };
 
-use super::Retention;
+use super::{Left, Retention};
 use crate::cx::Cx;
 
 /// An idle chain publishes one root in thousands of slots. Only so many of the latest decide what is owed.
@@ -39,6 +39,8 @@ pub struct Lease {
     pub(super) extra_slots: u64,
     /// True if the present retention promises a running time, or one did under which the claim was saved.
     pub(super) is_timed: bool,
+    /// True if the claim was promised under [a longer retention](super::promises).
+    pub is_prolonged: bool,
     /// When this process made the claim, or read it from the disk.
     pub since: Time,
     /// The end of the running time that is promised to others.
@@ -53,21 +55,25 @@ pub struct Lease {
 
 impl Lease {
     pub fn new(now: Time, claim: Claim, age: Duration, retention: &Retention) -> Self {
-        let owed = match claim {
-            Claim::Copied { left_ms, .. } | Claim::Adopted { left_ms, .. } => {
-                Duration::from_millis(left_ms).min(retention.promised())
+        let (owed, is_prolonged) = match claim {
+            Claim::Adopted { left_ms, .. } if Left::from_ms(left_ms).is_prolonged => {
+                (Left::from_ms(left_ms).time, true)
             }
-            _ => retention.promised(),
+            Claim::Copied { left_ms, .. } | Claim::Adopted { left_ms, .. } => {
+                (Duration::from_millis(left_ms).min(retention.promised()), false)
+            }
+            _ => (retention.promised(), false),
         };
         Self {
             floor: claim.least_slot(),
             extra_slots: 0,
             is_timed: !retention.promised().is_zero(),
+            is_prolonged,
             claim,
             on_disk: OnDisk::Absent,
             since: now,
             owed_until: now + owed.saturating_sub(age),
-            kept_until: now + retention.kept().saturating_sub(age),
+            kept_until: now + retention.kept().max(owed + retention.margin()).saturating_sub(age),
             is_far: false,
             due_at: None,
         }
@@ -79,6 +85,7 @@ impl Lease {
         self.claim.raise_to(self.floor);
         self.extra_slots = self.extra_slots.max(replaced.extra_slots);
         self.is_timed |= replaced.is_timed;
+        self.is_prolonged |= replaced.is_prolonged;
         self.owed_until = self.owed_until.max(replaced.owed_until);
         self.kept_until = self.kept_until.max(replaced.kept_until);
     }
@@ -123,9 +130,18 @@ impl Lease {
 
     /// The slot from which the present retention reaches as far as the claim was promised.
     pub fn owed_slot(&self) -> Option<Slot> {
-        // Peers would refuse a published block beyond the present retention, so that is only kept.
-        let extra = if PINS.contains(&self.claim.key()) { self.extra_slots } else { 0 };
-        self.claim.slot().map(|slot| slot.saturating_add(extra))
+        self.claim.slot().map(|slot| slot.saturating_add(self.extra_slots))
+    }
+
+    /// The [`term`](Self::term) for a peer that must know all of it, even if it is prolonged.
+    pub fn whole_term(&self, now: Time) -> Term {
+        let left = Left { time: self.owed_until - now, is_prolonged: self.is_prolonged };
+        Term { slot: self.owed_slot(), left_ms: left.to_ms() }
+    }
+
+    /// True if the claim's slot may be ahead of the chain without being false.
+    pub fn has_shifted_slot(&self) -> bool {
+        matches!(self.claim, Claim::Adopted { left_ms, .. } if Left::from_ms(left_ms).is_prolonged)
     }
 
     pub fn is_owed(&self, now: Time, retention: &Retention) -> bool {
@@ -328,7 +344,7 @@ impl Entry {
         counts: impl Fn(&Lease) -> bool,
     ) -> Option<Term> {
         let owed = self.latest().filter(|lease| counts(lease) && lease.is_owed(now, retention));
-        owed.map(|lease| lease.term(now)).reduce(longer)
+        owed.map(|lease| lease.whole_term(now)).reduce(longer)
     }
 
     pub fn has_pin(&self) -> bool {
@@ -367,5 +383,7 @@ impl Entry {
 /// The shortest term that covers both.
 pub fn longer(one: Term, other: Term) -> Term {
     let slot = one.slot.zip(other.slot).map(|(one, other)| one.max(other));
-    Term { slot, left_ms: one.left_ms.max(other.left_ms) }
+    let (one, other) = (Left::of(one), Left::of(other));
+    let is_prolonged = one.is_prolonged || other.is_prolonged;
+    Term { slot, left_ms: Left { time: one.time.max(other.time), is_prolonged }.to_ms() }
 }

@@ -25,6 +25,7 @@ pub use self::digests::Digests;
 pub use self::entry::{Entry, Lease, OnDisk, PINS, longer};
 pub use self::lists::Blocks;
 use self::lists::Lists;
+pub use self::promises::{Left, within_longest};
 pub use self::retention::Retention;
 pub use self::tombstones::{Tombstone, Tombstones};
 
@@ -142,7 +143,13 @@ impl Ledger {
     /// True if only slots count and a jump has expired the root. Its files stay, in case the jump is undone.
     pub fn is_hidden(&self, entry: &Entry) -> bool {
         let oldest = self.retention.oldest();
-        let has_expired = |lease: &Lease| lease.claim.signed().is_some_and(|it| it.slot < oldest);
+        let has_expired = |lease: &Lease| {
+            lease
+                .claim
+                .signed()
+                .is_some_and(|it| it.slot.saturating_add(lease.extra_slots) < oldest)
+                && !(lease.is_prolonged && self.swept_at < lease.owed_until)
+        };
         self.retention.promised().is_zero() && entry.latest().all(has_expired)
     }
 
@@ -267,10 +274,10 @@ impl Ledger {
         for key in entry.unsaved.iter().rev().take(MAX_CLAIMS_PER_SAVE) {
             let lease = entry.leases.get_mut(key).expect("an unsaved claim has a lease");
             // A save sets the stored age to zero, so an inherited term must lose the time that has passed.
-            let left = lease.term(now).left_ms;
+            let time = lease.owed_until - now;
             if let Claim::Copied { left_ms, .. } | Claim::Adopted { left_ms, .. } = &mut lease.claim
             {
-                *left_ms = left;
+                *left_ms = Left { time, ..Left::from_ms(*left_ms) }.to_ms();
             }
             claims.push(lease.claim.clone());
         }

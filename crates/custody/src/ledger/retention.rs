@@ -33,6 +33,7 @@ pub struct Retention {
     promised: Duration,
     /// The running time of one retention, with a margin.
     kept: Duration,
+    margin: Duration,
     /// The current slot, or the earliest possible one while that is a guess. It stops at the end of the last set.
     slot: Slot,
     confirmed: Slot,
@@ -49,11 +50,13 @@ impl Retention {
         let counts_time = config.slots_follow_clock || config.retained_for().is_some();
         let slot =
             members.expiry_slot(config.earliest_slot.unwrap_or(Slot::MAX).min(members.slot()));
+        let margin = config.slot_duration * calendar.leeway as u32;
         Self {
             calendar,
             follows_clock: config.slots_follow_clock,
             promised: if counts_time { time } else { Duration::ZERO },
-            kept: time + config.slot_duration * calendar.leeway as u32,
+            kept: time + margin,
+            margin,
             slot,
             confirmed: if config.slots_follow_clock { slot } else { 0 },
             jumps: Vec::new(),
@@ -80,6 +83,11 @@ impl Retention {
 
     pub fn kept(&self) -> Duration {
         self.kept
+    }
+
+    /// By so much a claim is kept beyond its promise.
+    pub fn margin(&self) -> Duration {
+        self.margin
     }
 
     /// The first slot that has not expired.

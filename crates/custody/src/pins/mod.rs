@@ -14,6 +14,8 @@ use swell_codec::Commitment;
 use swell_types::{BlockId, Config, Epoch, PeerId, PinRecord, PublicKey, Slot, Term};
 pub use trust::OnTrust;
 
+use crate::ledger::Left;
+
 const MAX_KEEPERS: usize = 32;
 
 /// Draws an owner's keepers by stake, without replacement (Efraimidis and Spirakis, 2006). Validators with
@@ -42,7 +44,9 @@ pub fn keepers(epoch: &Epoch, owner: PublicKey) -> Vec<PeerId> {
 pub fn record(config: &Config, commitment: Commitment, term: Term) -> PinRecord {
     let mut record = PinRecord { commitment, tag: [0; 16], term };
     let secret = blake3::derive_key("swell 1 pin records", &config.key.to_bytes());
-    let mac = blake3::keyed_hash(&secret, &config.chain.statement(b"swell pin", place(&record)));
+    let mut statement = config.chain.statement(b"swell pin", place(&record)).to_vec();
+    statement.extend(Left::of(term).is_prolonged.then_some(1));
+    let mac = blake3::keyed_hash(&secret, &statement);
     record.tag = *mac.as_bytes().first_chunk().expect("32 bytes");
     record
 }

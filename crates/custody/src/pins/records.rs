@@ -4,14 +4,13 @@
 //! of them, which is replaced when most of it is out of date.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use swell_codec::Root;
 use swell_types::{Membership, PinRecord, PublicKey, Slot, Term, Time};
 
 use super::place;
 use crate::DiskJob;
-use crate::ledger::{Digests, Retention, in_turn};
+use crate::ledger::{Digests, Left, Retention, in_turn};
 
 /// With so many records in all, an owner gets room only for its [share](Records::has_room).
 const MAX_RECORDS: usize = 1 << 17;
@@ -34,7 +33,7 @@ impl Kept {
     }
 
     fn at(&self, now: Time) -> PinRecord {
-        let left_ms = (self.owed_until - now).as_millis() as u64;
+        let left_ms = Left { time: self.owed_until - now, ..Left::of(self.record.term) }.to_ms();
         PinRecord { term: Term { left_ms, ..self.record.term }, ..self.record }
     }
 }
@@ -76,8 +75,10 @@ impl Records {
         reached: Slot,
         retention: &Retention,
     ) {
+        let Left { time, is_prolonged } = Left::of(record.term);
         let left = match record.term.slot {
-            Some(_) => Duration::from_millis(record.term.left_ms).min(retention.promised()),
+            Some(_) if is_prolonged => time,
+            Some(_) => time.min(retention.promised()),
             None => retention.kept(),
         };
         let new =
@@ -94,7 +95,7 @@ impl Records {
             (kept.record, kept.slot) = (record, new.slot);
         }
         list.set(place(&kept.record), kept.is_in_force(now, retention));
-        self.latest_slot = self.latest_slot.max(new.slot);
+        self.latest_slot = self.latest_slot.max(if is_prolonged { 0 } else { new.slot });
         self.appended += 1;
         self.rewrite_by(now + retention.kept() / REWRITES_PER_RETENTION);
     }
@@ -148,7 +149,7 @@ impl Records {
         owners.filter(|&key| Some(key) != self.own_key)
     }
 
-    /// The latest slot of any record.
+    /// The latest slot of any record that is not prolonged.
     pub fn latest_slot(&self) -> Slot {
         self.latest_slot
     }
@@ -156,7 +157,8 @@ impl Records {
     /// Has no record last beyond this slot's retention, since later slots are false.
     pub fn limit_slots(&mut self, last: Slot) {
         let all = self.owners.values_mut().flat_map(|owner| owner.records.values_mut());
-        all.for_each(|kept| kept.slot = kept.slot.min(last));
+        let plain = all.filter(|kept| !Left::of(kept.record.term).is_prolonged);
+        plain.for_each(|kept| kept.slot = kept.slot.min(last));
         self.latest_slot = self.latest_slot.min(last);
     }
 

@@ -44,10 +44,12 @@ impl Keeper {
 
     /// True if the term of every block of a slot is over. `knows_headers` says that the ledger lacks no header that peers owe.
     pub(crate) fn is_slot_expired(&self, cx: &Env, slot: Slot, knows_headers: bool) -> bool {
-        let mut claims = self.ledger.in_slots(slot..slot.saturating_add(1)).map(|(_, it)| it);
-        let is_owed = claims
-            .any(|it| it.claim.signed().is_some() && it.is_owed(cx.now, &self.ledger.retention));
-        if slot >= self.retained_from(cx, is_owed) {
+        let claims = self.ledger.in_slots(slot..slot.saturating_add(1)).map(|(_, it)| it);
+        let owed = claims
+            .filter(|it| it.claim.signed().is_some() && it.is_owed(cx.now, &self.ledger.retention));
+        let is_prolonged = owed.map(|it| it.is_prolonged).max();
+        let is_owed = is_prolonged.is_some();
+        if slot >= self.retained_from(cx, is_owed) || is_prolonged == Some(true) {
             false
         } else if is_owed {
             // A node that was stopped owes its blocks for longer than peers list the slot's others.

@@ -12,6 +12,7 @@ use swell_types::{IndexSet, PeerId, Term, Time};
 
 use super::{REMEMBERED_ASKS, send};
 use crate::cx::Cx;
+use crate::keeper::takeover::plain;
 use crate::keeper::{Keeper, validator_key};
 
 /// One request is for so many bytes at most, which fit a connection's buffers.
@@ -148,7 +149,7 @@ impl Keeper {
         {
             if let Some(key) = validator_key(cx, peer)
                 && self.lacks_block(commitment.root())
-                && self.adopt_offered(cx, key, commitment, term)
+                && self.adopt_offered(cx, key, commitment, plain(term))
             {
                 self.on_chunks(cx, commitment, &Pieces::from_iter(chunks));
             }

@@ -1,0 +1,117 @@
+//! What was confirmed under a longer retention is owed, handed over and taken back for all of it.
+
+use std::time::Duration;
+
+use super::*;
+use crate::DiskNews;
+
+fn long(config: &mut Config) {
+    config.retained_slots = Some(2000);
+}
+
+fn by_clock(config: &mut Config, retained: u64) {
+    (config.slots_follow_clock, config.earliest_slot) = (true, None);
+    config.retained_slots = Some(retained);
+}
+
+/// Restarts every node with other settings, on a disk that has stored the earlier retention with each claim.
+fn lower(net: &mut Net, configure: fn(&mut Config)) {
+    let promise = net.keeper(0).promise();
+    net.run(10);
+    net.configure = configure;
+    (0..4).for_each(|node| net.stop(node));
+    for node in 0..4 {
+        net.start_untold(node);
+        for (root, (_, claims)) in net.nodes[node].disk.roots.clone() {
+            let claims = claims.keys().map(|&key| (key, promise, Duration::ZERO)).collect();
+            net.input(node, Input::Disk(DiskNews::Promised(root, claims)));
+        }
+        net.tell(node, net.slot);
+    }
+    net.run(10);
+}
+
+/// Goes through so many slots at their usual pace, with a block in each.
+fn live(net: &mut Net, slots: u64) {
+    for slot in 0..slots {
+        net.pause(net.config(0).slot_duration);
+        net.advance(1);
+        published(net, 0..4);
+        if slot % 10 == 0 {
+            net.tick();
+        }
+    }
+    net.run(10);
+}
+
+fn lists(net: &Net, node: usize, root: Root) -> bool {
+    net.listing(node, root).is_some_and(|listing| !listing.chunks.is_empty())
+}
+
+#[test]
+fn a_drain_hands_an_earlier_supply_over_only_for_its_whole_term() {
+    for holders in [3..4, 0..4] {
+        let mut net = Net::new(4, 0, long);
+        let root = supplied(&mut net, holders.clone());
+        lower(&mut net, only_slots_count);
+        assert_eq!(drains(&mut net, 3), holders.start == 0);
+        net.advance(1900);
+        live(&mut net, 10);
+        assert!(drains(&mut net, 3));
+        net.wipe(3);
+        live(&mut net, 89);
+        assert!((0..3).filter(|&node| lists(&net, node, root)).count() >= 2);
+    }
+}
+
+#[test]
+fn a_new_disk_takes_an_earlier_supply_back_for_its_whole_term() {
+    let settings: [[fn(&mut Config); 2]; 2] =
+        [[long, only_slots_count], [|it| by_clock(it, 2000), |it| by_clock(it, 100)]];
+    for [before, after] in settings {
+        let mut net = Net::new(4, 0, before);
+        let root = supplied(&mut net, [1, 2]);
+        lower(&mut net, after);
+        for node in [1, 2, 1] {
+            live(&mut net, 250);
+            net.wipe(node);
+            net.wait_until_ready(node);
+            assert!(net.hold([node], root), "node {node} in slot {}", net.slot);
+        }
+        net.restart(1);
+        live(&mut net, 1220);
+        assert!(lists(&net, 1, root) && lists(&net, 2, root));
+        live(&mut net, 250);
+        assert!(!net.hold(0..4, root) && net.nodes.iter().all(|node| node.disk.pins.is_empty()));
+    }
+}
+
+#[test]
+fn a_supply_that_was_promised_for_ten_minutes_is_owed_for_them() {
+    let mut net = Net::new(4, 0, by_default);
+    let root = supplied(&mut net, [3]);
+    lower(&mut net, only_slots_count);
+    net.advance(150);
+    net.run(10);
+    assert!(lists(&net, 3, root) && !drains(&mut net, 3));
+    net.run(500);
+    assert!(drains(&mut net, 3));
+}
+
+#[test]
+fn an_earlier_published_block_is_owed_for_its_whole_term() {
+    let settings: [[fn(&mut Config); 2]; 2] =
+        [[long, only_slots_count], [|it| by_clock(it, 2000), |it| by_clock(it, 100)]];
+    for [before, after] in settings {
+        let mut net = Net::new(4, 0, before);
+        let root = published(&mut net, 0..4);
+        lower(&mut net, after);
+        live(&mut net, 250);
+        assert!(lists(&net, 1, root) && matches!(net.header(1, root), Ok(Some(_))));
+        let (custody, members) = net.nodes[1].process.as_ref().unwrap();
+        assert!(!custody.is_slot_expired(net.now, members, 1, true));
+        assert!(drains(&mut net, 3));
+        live(&mut net, 1800);
+        assert!(!net.hold(0..4, root));
+    }
+}

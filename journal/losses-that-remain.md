@@ -1,0 +1,43 @@
+# The losses that remain
+
+Each case below has an argument that no node can avoid it and keep its other promises. Most have the same form: two histories give a node the same inputs, and demand opposite acts.
+
+## A supply in a cut, and then a lost disk
+
+A node is cut off, confirms a supply, and loses its disk before any packet leaves. Every other disk is now as it would be had there been no supply. In that history the emptied node must become ready, so it does in this one too.
+
+Only refusing the supply avoids that. But `supply` is promised to succeed on the node's own disk, and a chain that votes only after it would stall at each short cut. So the node says that it is not ready instead, whatever its stake.
+
+Test: `known_issue_cut_supply_…`.
+
+## A supply in a slot that no node was told
+
+In one history the chain is in slot 1 at the supply, and then reaches slot 150. In the other it is in slot 51, tells its nodes late, and reaches slot 150. Each node is told the same slots at the same times.
+The block must go soon after slot 101 in the first, and must stay until slot 151 in the second. No margin helps, since the chain may be any number of slots ahead.
+A slot in the call of `supply` would tell them apart, but no program that exists passes one.
+
+One validator that was told makes a difference, if it answers before the others have caught up. That now also holds after the supplied node has restarted: a first answer that is ahead of the quorum has the restored pins dated again.
+A liar can use that to prolong them once for each restart.
+
+Tests: `known_issue_untold_supply_…`, and `a_pin_counts_from_the_slot_of_a_leader_that_returns_after_a_restart`.
+
+## Available on a full disk, and then lost
+
+A node with a full disk and bounded memory can hold only so many blocks. It must either stop saying *available*, or let some of those blocks go.
+
+We tried the first, by never letting a block leave the buffer. In the network of state machines the node then gave 5 verdicts of 12, and no more. That breaks the promise that every live validator gets each block, so we undid it.
+A block still goes only once enough peers have synced it, and the node fetches it again when its disk works. It is lost only if they all lose it.
+
+Test: `known_issue_w9_memory_…`.
+
+## A retention that is lowered at the upgrade itself
+
+Formats 3 and 4 store no retention. A young directory is the same under 100 slots and under 20,000, so the start that migrates it cannot tell which was promised.
+Assuming the longest would keep every upgraded node's blocks for 20,000 slots, and hold up its drain for as long. So that start's retention counts, and a mark keeps it for later starts.
+
+## Two drains that wait
+
+Neither loses anything, and both end when the blocks expire.
+
+- **A half-sent block, while a validator is down.** That validator may have the other chunks, so this node's may be needed. Peers confirm only whole blocks. Handing over a part would need a new kind of claim, and we have not tried it. Test: `known_issue_half_sent_…`.
+- **Over about a thousand of the largest blocks, on one key's word.** A peer cannot tell such a drain from a liar who fills its disk, so some limit must refuse it. Test: `known_issue_gathered_…`.
