@@ -36,11 +36,11 @@ pub enum Error {
     /// The node is draining, so it does not keep a block that the chain hands over.
     #[error("this node is draining, and confirms nothing; use another node, or cancel the drain")]
     Draining,
-    /// The node has left the validator set, so it does not keep a block that the chain hands over.
-    /// It is transient, since the node may only lack a later set that has its key.
+    /// The node has left the validator set, so it does not keep a block that the chain hands over. Once its last set
+    /// has expired it cannot fetch one either. It is transient, since the node may only lack a later set that has its key.
     #[error(
-        "this node has left the validator set, so validators could not fetch the block for a whole \
-         retention; supply it at a validator, or give this node a set that has its key"
+        "this node has left the validator set, and validators exchange no blocks with it once its last \
+         set has expired; use a validator or a follower, or give this node a set that has its key"
     )]
     LeftSet,
     /// A drain has not ended in time, and still waits for these roots. The node goes on draining.

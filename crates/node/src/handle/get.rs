@@ -54,6 +54,7 @@ impl Node {
     /// The root need not have been announced yet. Any block of the retained slots can be fetched.
     /// A node that cannot tell in time, or has not caught up, gives a [transient](Error::is_transient)
     /// error instead of [`Outcome::Missing`]. Either comes at most 0.3 s after the timeout.
+    /// A validator whose last set has expired can fetch nothing, and gives [`Error::LeftSet`].
     pub async fn get(&self, root: Root, timeout: Duration) -> Result<Outcome, Error> {
         self.get_or_recall(root, (None, true), timeout, EVIDENCE_PATIENCE).await
     }
@@ -123,7 +124,10 @@ impl Node {
                     std::future::pending().await
                 }
                 Absence::Expired if was_sought => Ok(Outcome::Expired),
-                Absence::CatchingUp => Err(Error::CatchingUp),
+                Absence::CatchingUp => match self.ask(|driver| driver.swarm().has_left()).await? {
+                    true => Err(Error::LeftSet),
+                    false => Err(Error::CatchingUp),
+                },
                 // It may have caught up a moment ago, and had no time to look.
                 _ if !was_caught_up => Err(Error::CatchingUp),
                 Absence::TooLarge(bytes) => {

@@ -133,3 +133,21 @@ async fn a_question_about_headers_waits_out_the_check_that_follows_a_leap() {
         assert_eq!(nodes[0].header(absent).await.unwrap(), None);
     }
 }
+
+#[tokio::test]
+async fn a_validator_whose_last_set_has_expired_says_that_it_has_left() {
+    let cluster = Cluster::new(5);
+    let builders = (0..5).map(|index| {
+        cluster.builder(index).slot_duration(Duration::from_millis(50)).retained_slots(100)
+    });
+    let nodes = Vec::from_iter(builders.map(|builder| builder.start().unwrap()));
+    ready(&nodes).await;
+    for node in &nodes {
+        node.set_validators(Cluster::set(10, &cluster.validators[..4])).await.unwrap();
+    }
+    for slot in (20..=200).step_by(20) {
+        advance(&nodes, slot).await;
+    }
+    eventually(async || matches!(nodes[4].get(NOTHING, MOMENT).await, Err(Error::LeftSet))).await;
+    eventually(async || says_missing(&nodes[0]).await).await;
+}

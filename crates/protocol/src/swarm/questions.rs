@@ -208,6 +208,11 @@ impl Swarm {
         self.custody.view().is_caught_up(self.members())
     }
 
+    /// True if every validator set that had this node has expired, so that validators no longer admit it.
+    pub fn has_left(&self) -> bool {
+        self.custody.view().has_left
+    }
+
     /// True if this node has caught up, and is not partitioned.
     pub fn has_quorum(&self) -> bool {
         self.is_caught_up() && !self.custody.view().is_partitioned
