@@ -22,6 +22,8 @@ pub(super) enum Work {
     Sign(PeerId, Arc<BlsSecret>),
     /// Add up each lane's parts, for those who have asked this node to collect.
     Collect(Vec<Vec<Part>>),
+    /// Check each of these single shares, for those who have named their signers.
+    Forward(Vec<Part>),
     /// Add up the parts of a certificate.
     Certify(Vec<Part>),
 }
@@ -42,6 +44,7 @@ pub struct Done {
 pub(super) enum Outcome {
     Signed(Option<Aggregate>),
     Collected(Vec<Aggregate>),
+    Forwarded(Vec<Part>),
     Certified(Option<Aggregate>),
 }
 
@@ -61,6 +64,10 @@ impl Job {
             Work::Collect(lanes) => Outcome::Collected(
                 lanes.iter().filter_map(|parts| self.add_up(parts, &mut liars)).collect(),
             ),
+            Work::Forward(parts) => {
+                let valid = parts.chunks(1).filter(|it| self.add_up(it, &mut liars).is_some());
+                Outcome::Forwarded(valid.flatten().cloned().collect())
+            }
             Work::Certify(parts) => Outcome::Certified(self.add_up(parts, &mut liars)),
         };
         Done { block: self.block, set: self.epoch.fingerprint(), outcome, liars }

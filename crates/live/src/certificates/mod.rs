@@ -8,12 +8,16 @@
 //! | [`search`] | asks validators or upstreams, and makes the certificate |
 //! | this one | signs shares for those who ask |
 //! | [`collector`] | adds up a lane's shares for an asker that is not linked to everybody |
+//! | [`forwarder`] | passes on the shares or receipts of the signers that such an asker still lacks |
+//! | [`turns`] | paces the searches' questions |
 //! | [`pool`], [`job`] | choose the shares to add up, and do that off the network thread |
 
 mod collector;
+mod forwarder;
 mod job;
 mod pool;
 mod search;
+mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,9 +26,11 @@ use std::time::Duration;
 use swell_codec::Root;
 
 use self::collector::Collector;
+use self::forwarder::{Forwarder, Signed, send};
 pub use self::job::{Done, Job};
 use self::job::{Outcome, Part, Work};
 use self::search::Search;
+use self::turns::Turns;
 use crate::catalog::{Catalog, MAX_ROOTS};
 use crate::cx::Cx;
 use crate::overlay::Overlays;
@@ -32,7 +38,7 @@ use crate::peers::Peers;
 use crate::seam::Report;
 use crate::shares::Shares;
 use crate::signal::Signal;
-use crate::wire::{Certify, SignedReceipt};
+use crate::wire::SignedReceipt;
 use crate::{
     Aggregate, BlockId, BlsSecret, Config, Dropped, Epoch, Header, IndexSet, Offence, Output,
     PeerId, Receipt, Slot, Threshold, Time,
@@ -43,10 +49,10 @@ const LEASE: Duration = Duration::from_secs(3);
 /// A block's share is kept, and requests for it stand, for this long. An asker that still waits asks again.
 const LIFETIME: Duration = Duration::from_secs(10);
 /// The work that peers may cause for blocks that are not their own live ones: for each peer, and for all beyond that.
-/// A share costs 1, so all of this takes a tenth of a core.
+/// A share costs 1, so all of this takes a tenth of a core. The common part grows with [`Cx::scale`].
 const EACH: (f64, Duration) = (0.5, Duration::from_secs(20));
 const COMMON: (f64, Duration) = (400.0, Duration::from_secs(2));
-/// The cost of collecting a lane's shares, and of a follower's search.
+/// The cost of collecting a lane's shares.
 const COLLECTING_COST: usize = 10;
 
 /// The read-only view of the other parts.
@@ -66,6 +72,11 @@ impl Context<'_> {
         self.catalog.get(block).is_some_and(|record| record.is_scheduled)
     }
 
+    /// True for a block that has only just been admitted. The chain bounds the number of those.
+    fn is_fresh(&self, now: Time, block: BlockId) -> bool {
+        self.catalog.get(block).is_some_and(|it| it.is_scheduled && now - it.seen_at < LEASE)
+    }
+
     fn start(&self, cx: &mut Cx, block: BlockId, epoch: &Arc<Epoch>, work: Work) {
         let job = Job { chain: self.config.chain, epoch: epoch.clone(), block, work };
         cx.output(Output::Bls(Box::new(job)));
@@ -76,7 +87,7 @@ enum Share {
     /// Custody has yet to sign the block's receipt.
     Unsynced,
     Signing,
-    Signed(Aggregate),
+    Signed(Signed),
 }
 
 /// The requests for this node's share of one block.
@@ -96,14 +107,20 @@ pub(crate) struct Certificates {
     requests: BTreeMap<BlockId, Requests>,
     /// The blocks whose collectors wait for a timer, or for the block's header.
     collecting: BTreeSet<BlockId>,
+    forwarders: BTreeMap<BlockId, Forwarder>,
+    turns: Turns,
+    /// What validators may ask for, and what followers may. Those must not use up the validators' part.
     budget: Shares,
+    followers_budget: Shares,
 }
 
 /// Searches.
 impl Certificates {
     pub fn new() -> Self {
-        let (searches, requests, collecting) = Default::default();
-        Self { secret: None, searches, requests, collecting, budget: Shares::new(EACH, COMMON) }
+        let (secret, searches, requests, collecting, forwarders) = Default::default();
+        let ([budget, followers_budget], turns) =
+            ([EACH; 2].map(|it| Shares::new(it, COMMON)), Turns::new());
+        Self { secret, searches, requests, collecting, forwarders, turns, budget, followers_budget }
     }
 
     /// A client or a `follower` wants a certificate. A client's header has been checked.
@@ -119,8 +136,11 @@ impl Certificates {
         let Some(epoch) = at.peers.members.schedule_of(block.slot) else { return };
         if !self.searches.contains_key(&block) {
             let is_allowed = |peer| {
-                self.budget.try_spend(cx.now, peer, COLLECTING_COST)
-                    && header.is_in_turn(&at.config.chain, epoch)
+                let is_known =
+                    at.catalog.get(block).and_then(|it| it.label.header()) == Some(&header);
+                (is_known && at.is_fresh(cx.now, block))
+                    || (self.followers_budget.try_spend(cx.now, peer, 1)
+                        && header.is_in_turn(&at.config.chain, epoch))
             };
             if !follower.is_none_or(is_allowed) {
                 return cx.count_drop(Dropped::Request);
@@ -152,6 +172,9 @@ impl Certificates {
         receipts: &[SignedReceipt],
         at: &Context,
     ) {
+        if let (Some(forwarder), [own]) = (self.forwarders.get_mut(&block), receipts) {
+            forwarder.on_receipt(cx, sender, own, at);
+        }
         if let Some(search) = self.searches.get_mut(&block) {
             search.on_receipts(cx, sender, receipts, at);
             self.review(cx, block, at);
@@ -159,6 +182,7 @@ impl Certificates {
     }
 
     pub fn on_shares(&mut self, cx: &mut Cx, block: BlockId, part: Part, at: &Context) {
+        self.forwarders.entry(block).and_modify(|forwarder| forwarder.on_share(&part));
         if let Some(Requests { epoch, collector: Some(collector), .. }) =
             self.requests.get_mut(&block)
         {
@@ -173,7 +197,7 @@ impl Certificates {
     /// Has a block's search and its collector do what is due.
     fn review(&mut self, cx: &mut Cx, block: BlockId, at: &Context) {
         if let Some(search) = self.searches.get_mut(&block)
-            && let Some(work) = search.review(cx, at)
+            && let Some(work) = search.review(cx, &mut self.turns, at)
         {
             at.start(cx, block, &search.epoch, work);
         }
@@ -193,9 +217,16 @@ impl Certificates {
 }
 
 impl Requests {
+    fn on_signed(&mut self, cx: &mut Cx, block: BlockId, signed: Signed) {
+        for asker in std::mem::take(&mut self.waiting).iter().map(PeerId) {
+            send(cx, asker, block, [&signed]);
+        }
+        self.share = Share::Signed(signed);
+    }
+
     fn share(&self) -> Option<&Aggregate> {
         match &self.share {
-            Share::Signed(share) => Some(share),
+            Share::Signed(Signed::Share(share)) => Some(share),
             _ => None,
         }
     }
@@ -222,8 +253,8 @@ impl Certificates {
         at: &Context,
     ) {
         let members = &at.peers.members;
-        let epoch = members.epoch_of(block.slot).filter(|it| it.roster().can_aggregate());
-        let Some((epoch, me)) = epoch.zip(members.me()) else { return };
+        let Some((epoch, me)) = members.epoch_of(block.slot).zip(members.me()) else { return };
+        let lane = lane && epoch.roster().can_aggregate();
         let known = self.requests.get(&block);
         // A proposer's request may overtake its block, and it pays nothing for that block.
         let is_own = members.key_of(asker) == Some(block.proposer)
@@ -242,9 +273,9 @@ impl Certificates {
         let now = cx.now;
         let requests = self.open(cx, block, epoch);
         let share = requests.share().cloned();
-        match share.clone() {
-            Some(aggregate) => cx.send(asker, Certify::Shares { block, aggregate }.into()),
-            None => _ = requests.waiting.insert(asker.0),
+        match &requests.share {
+            Share::Signed(signed) => send(cx, asker, block, [signed]),
+            _ => _ = requests.waiting.insert(asker.0),
         }
         if lane {
             let collector = requests.collector.get_or_insert_default();
@@ -254,15 +285,39 @@ impl Certificates {
         }
     }
 
+    /// A validator lacks the signers at these `positions` of the block's set.
+    pub fn on_want_signers(
+        &mut self,
+        cx: &mut Cx,
+        asker: PeerId,
+        header: Header,
+        positions: &IndexSet,
+        at: &Context,
+    ) {
+        let (now, block) = (cx.now, header.id());
+        let Some(epoch) = at.peers.members.schedule_of(block.slot) else { return };
+        let mut pay = |cost| self.budget.try_spend(now, asker, cost);
+        let is_open = self.forwarders.contains_key(&block);
+        if !(pay(1) && (is_open || header.is_in_turn(&at.config.chain, epoch))) {
+            return cx.count_drop(Dropped::Request);
+        }
+        let new = || Forwarder::new(now, header, epoch.clone());
+        self.forwarders.entry(block).or_insert_with(new).on_want(cx, asker, positions, pay, at);
+    }
+
     /// Custody has synced a block, and has signed this receipt for it.
     pub fn on_signed(&mut self, cx: &mut Cx, block: BlockId, receipt: &Receipt, at: &Context) {
         let Some(me) = at.peers.members.me() else { return };
-        if let Some(Requests { epoch, share: share @ Share::Unsynced, .. }) =
-            self.requests.get_mut(&block)
-        {
-            *share = Share::Signing;
-            let secret = self.secret.get_or_insert_with(|| Arc::new(at.config.key.bls()));
-            at.start(cx, block, epoch, Work::Sign(me, secret.clone()));
+        if let Some(it @ Requests { share: Share::Unsynced, .. }) = self.requests.get_mut(&block) {
+            if it.epoch.roster().can_aggregate() {
+                it.share = Share::Signing;
+                let secret = self.secret.get_or_insert_with(|| Arc::new(at.config.key.bls()));
+                at.start(cx, block, &it.epoch, Work::Sign(me, secret.clone()));
+            } else {
+                let mut signed = SignedReceipt::new(receipt, &it.epoch);
+                signed.sign_set(&at.config.chain, &at.config.key, block);
+                it.on_signed(cx, block, Signed::Receipt(Box::new(signed)));
+            }
         }
         if let Some(signed) =
             self.searches.get(&block).map(|it| SignedReceipt::new(receipt, &it.epoch))
@@ -282,15 +337,18 @@ impl Certificates {
                 Some(it @ Requests { share: Share::Signing, .. }),
                 _,
             ) => {
-                for asker in std::mem::take(&mut it.waiting).iter().map(PeerId) {
-                    cx.send(asker, Certify::Shares { block, aggregate: share.clone() }.into());
-                }
-                it.share = Share::Signed(share.clone());
+                it.on_signed(cx, block, Signed::Share(share.clone()));
                 let me = at.peers.members.me().expect("only a validator signs");
                 return self.on_shares(cx, block, (me, share), at);
             }
             (Outcome::Collected(sums), Some(Requests { epoch, collector: Some(it), .. }), _) => {
                 it.on_collected(cx, block, epoch, sums, &liars);
+            }
+            (Outcome::Forwarded(shares), ..) => {
+                let forwarder = self.forwarders.get_mut(&block);
+                if let Some(it) = forwarder.filter(|it| it.epoch.fingerprint() == set) {
+                    it.on_checked(cx, shares);
+                }
             }
             (Outcome::Certified(sum), _, Some(search)) => search.on_certified(cx, sum, &liars),
             _ => {}
@@ -310,6 +368,7 @@ impl Certificates {
     pub fn on_epoch(&mut self, first_slot: Slot) {
         self.searches.retain(|block, _| block.slot < first_slot);
         self.requests.retain(|block, _| block.slot < first_slot);
+        self.forwarders.retain(|block, _| block.slot < first_slot);
     }
 
     /// Ends the searches whose validator set, named by its first slot, is no longer known.
@@ -334,7 +393,11 @@ impl Certificates {
         let now = cx.now;
         self.searches.retain(|_, search| now < search.ends_at);
         self.requests.retain(|_, requests| now - requests.since < LIFETIME);
-        for block in Vec::from_iter(self.searches.keys().copied()) {
+        self.forwarders.values_mut().for_each(|forwarder| forwarder.tend(cx, at));
+        self.forwarders.retain(|_, forwarder| now - forwarder.since < LIFETIME);
+        self.budget.common.set_rate(COMMON.0 * cx.scale as f64);
+        let searches = self.searches.iter().map(|(&id, it)| (it.ask_at(), it.follower(now), id));
+        for block in self.turns.begin_round(cx.scale, searches.collect()) {
             self.review(cx, block, at);
         }
     }

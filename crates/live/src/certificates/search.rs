@@ -4,8 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::seq::IteratorRandom;
+
+use super::forwarder::MAX_SIGNERS;
 use super::job::{Part, Work};
 use super::pool::{Pool, lane_of, owned, peers_at};
+use super::turns::Turns;
 use super::{Context, LEASE};
 use crate::cx::Cx;
 use crate::dispersal::{Asker, Request, counts, is_old, is_valid, receipt_of};
@@ -19,6 +23,13 @@ use crate::{
 
 /// A follower asks its upstreams again this often, which keeps their searches going.
 const FOLLOWER_RETRY: Duration = Duration::from_secs(2);
+/// Collectors have so many attempts to themselves while links follow the block's lanes. Their shares cost far less to check.
+const COLLECTORS_ATTEMPTS: u32 = 3;
+/// An attempt asks one forwarder for each so many signers that are out of reach, within these bounds.
+const SIGNERS_PER_FORWARDER: usize = 8;
+const FORWARDERS: (usize, usize) = (4, 32);
+/// Once a block's epoch has no links of its own, an attempt dials so many signers.
+const DIALS: usize = 8;
 
 /// What has come so far, in the form that the validator set has.
 enum Tally {
@@ -39,6 +50,8 @@ pub(super) struct Search {
     /// When the last of those leases ends.
     pub ends_at: Time,
     asker: Asker,
+    /// How many more single shares each forwarder may send. Anybody else has one part for each lane.
+    forwarded: BTreeMap<PeerId, usize>,
     tally: Tally,
     best: Option<(Threshold, AnyCertificate)>,
 }
@@ -50,7 +63,16 @@ impl Search {
             false => Tally::Receipts(BTreeMap::new()),
         };
         let (wishes, asker) = (BTreeMap::new(), Asker::new(now));
-        Self { header, epoch, wishes, ends_at: now, asker, tally, best: None }
+        Self {
+            header,
+            epoch,
+            wishes,
+            ends_at: now,
+            asker,
+            forwarded: BTreeMap::new(),
+            tally,
+            best: None,
+        }
     }
 
     pub fn on_wish(&mut self, cx: &mut Cx, threshold: Threshold, follower: Option<PeerId>) {
@@ -61,6 +83,17 @@ impl Search {
 
     pub fn on_link_down(&mut self, peer: PeerId) {
         self.asker.on_link_down(peer);
+    }
+
+    /// When it is next due to ask.
+    pub fn ask_at(&self) -> Time {
+        self.asker.ask_at
+    }
+
+    /// A follower that waits for it, unless a client of this node does.
+    pub fn follower(&self, now: Time) -> Option<PeerId> {
+        let waiting = self.wishes.iter().filter(|&(_, &until)| now < until);
+        waiting.map(|(&(_, follower), _)| follower).min().flatten()
     }
 
     /// The lowest threshold that somebody still waits for.
@@ -98,7 +131,14 @@ impl Search {
     pub fn on_shares(&mut self, part: Part, at: &Context) {
         let lane = if at.is_follower() { Some(0) } else { lane_of(&part.1, &self.epoch) };
         if let (Tally::Shares { pool, has_news, .. }, Some(lane)) = (&mut self.tally, lane) {
-            *has_news |= pool.add(&self.epoch, lane, part);
+            let left = self.forwarded.get_mut(&part.0).filter(|_| part.1.signers.len() == 1);
+            *has_news |= match left {
+                Some(left @ 1..) => {
+                    *left -= 1;
+                    pool.add_single(&self.epoch, lane, part)
+                }
+                _ => pool.add(&self.epoch, lane, part),
+            };
         }
     }
 
@@ -145,7 +185,7 @@ impl Search {
 
     /// Makes the certificate if enough have signed, and otherwise asks more if that is due. Returns the work of
     /// adding up shares.
-    pub fn review(&mut self, cx: &mut Cx, at: &Context) -> Option<Work> {
+    pub fn review(&mut self, cx: &mut Cx, turns: &mut Turns, at: &Context) -> Option<Work> {
         let goal = self.goal(cx.now)?;
         let (parts, signers) = match &self.tally {
             Tally::Receipts(receipts) => (Vec::new(), receipts.keys().copied().collect()),
@@ -167,16 +207,26 @@ impl Search {
                 (*has_news, *has_job) = (false, true);
                 return Some(Work::Certify(parts));
             }
-            _ if cx.now >= self.asker.ask_at => self.ask(cx, goal, &signers, at),
-            _ => {}
+            _ => {
+                if cx.now >= self.asker.ask_at && self.take_turn(cx.now, turns, at) {
+                    self.ask(cx, goal, &signers, at);
+                }
+            }
         }
         None
+    }
+
+    /// Only the first attempt for a fresh block needs no turn. A request for receipts may come with the header.
+    fn take_turn(&self, now: Time, turns: &mut Turns, at: &Context) -> bool {
+        (self.asker.attempts == 0 && at.is_fresh(now, self.header.id()))
+            || turns.take(now, 1 + usize::from(matches!(self.tally, Tally::Receipts(_))))
     }
 
     fn ask(&mut self, cx: &mut Cx, threshold: Threshold, positions: &IndexSet, at: &Context) {
         let (header, peers) = (self.header, at.peers);
         if at.is_follower() {
             self.asker.ask_at = cx.now + FOLLOWER_RETRY;
+            self.asker.attempts += 1;
             for upstream in (0..at.config.upstreams.len() as u32).map(PeerId) {
                 cx.raise(Signal::Tell(
                     upstream,
@@ -188,6 +238,7 @@ impl Search {
         let signers = peers_at(&self.epoch, positions).map(|peer| peer.0).collect();
         let is_late = is_old(&header, peers) || self.asker.attempts > 0;
         let contacts = at.overlays.of(&self.epoch).contacts();
+        self.reach_further(cx, positions, at);
         let mut requests = self.asker.choose(cx, &signers, contacts, peers);
         // Only a block's proposer can have receipts collected.
         if !is_large(&self.epoch) || matches!(self.tally, Tally::Receipts(_)) {
@@ -199,6 +250,48 @@ impl Search {
                 Tally::Shares { .. } => {
                     cx.send(peer, Certify::WantShare { block: header.id(), lane }.into())
                 }
+            }
+        }
+    }
+
+    /// Names to some forwarders the validators that have not `signed` and are not linked, once that is due.
+    fn reach_further(&mut self, cx: &mut Cx, signed: &IndexSet, at: &Context) {
+        let (header, epoch) = (self.header, &self.epoch);
+        let (links, members) = (&at.peers.links, &at.peers.members);
+        let is_active = members.is_active(epoch.first_slot());
+        let has_collectors = is_active && epoch.roster().can_aggregate();
+        if self.asker.attempts < if has_collectors { COLLECTORS_ATTEMPTS } else { 1 } {
+            return;
+        }
+        let unsigned =
+            IndexSet::from(0..epoch.roster().validators().len() as u32).difference(signed);
+        let proposer = epoch.find(&header.proposer);
+        let lacking = Vec::from_iter(peers_at(epoch, &unsigned).filter(|&it| {
+            epoch.stake(it) > 0
+                && !links.is_live(it)
+                && ![members.me(), proposer].contains(&Some(it))
+        }));
+        if lacking.is_empty() {
+            return;
+        }
+        let has_address = |&peer: &PeerId| {
+            let entry = members.current_epoch().validator(peer).or(epoch.validator(peer));
+            entry.is_some_and(|it| it.address.is_some())
+        };
+        let positions = lacking.iter().filter_map(|&it| Some(epoch.position(it)? as u32));
+        let request = Certify::WantSigners { header, positions: positions.collect() };
+        let count = (lacking.len() / SIGNERS_PER_FORWARDER).clamp(FORWARDERS.0, FORWARDERS.1);
+        let candidates = links.live().filter(|it| has_address(it) && !links.is_congested(*it));
+        for forwarder in candidates.choose_multiple(&mut cx.rng, count) {
+            self.forwarded.insert(forwarder, 2 * MAX_SIGNERS);
+            cx.send(forwarder, request.clone().into());
+        }
+        if !is_active {
+            // Those that have left may be linked to no member of the present set.
+            let dialled =
+                lacking.into_iter().filter(|it| has_address(it) && links.is_dial_due(cx.now, *it));
+            for signer in Vec::from_iter(dialled).into_iter().choose_multiple(&mut cx.rng, DIALS) {
+                cx.raise(Signal::Connect(signer, LEASE));
             }
         }
     }

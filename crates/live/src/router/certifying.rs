@@ -36,6 +36,9 @@ impl Live {
                 Certify::WantShare { block, lane } if is_from_validator => {
                     it.on_want(cx, peer, block, lane, at)
                 }
+                Certify::WantSigners { header, ref positions } if is_from_validator => {
+                    it.on_want_signers(cx, peer, header, positions, at)
+                }
                 Certify::Shares { block, ref aggregate } if !is_from_follower => {
                     it.on_shares(cx, block, (peer, aggregate.clone()), at);
                 }

@@ -32,6 +32,7 @@ mod seam;
 mod seeking;
 mod slices;
 mod twins;
+mod wishes;
 
 use std::time::Duration;
 

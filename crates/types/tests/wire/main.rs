@@ -156,6 +156,10 @@ fn example_packets(header: Header, receipt: &Receipt) -> Vec<(&'static str, Pack
                 .into(),
             ),
         ),
+        (
+            "WantSigners",
+            saying(wire::Certify::WantSigners { header, positions: (3..9).into() }.into()),
+        ),
         ("More", saying(Message::More(block))),
         ("Follow", saying(Message::Follow(block, wire::Stripe { index: 2, count: 4 }))),
         ("Stop", saying(Message::Stop(block))),

@@ -388,7 +388,8 @@ impl Network {
         if self.links.contains(&(node, to)) {
             return;
         }
-        if !self.has_path(node, to) {
+        let is_hidden = self.epochs[0].validator(peer(to)).is_some_and(|it| it.address.is_none());
+        if is_hidden || !self.has_path(node, to) {
             return self.handle(node, Input::Disconnected(peer(to)));
         }
         for (from, to) in [(node, to), (to, node)] {
