@@ -3,17 +3,21 @@
 //! An upstream feeds only a few blocks at a time, and live ones need most of those places. So old blocks
 //! are asked for as earlier ones finish: clients' and relays' first, and then those for repair. Among equals, the root
 //! that was asked for longest ago goes first, so that roots which nobody has cannot hold up the others.
+//!
+//! Each upstream has its own places and its own record of questions. So a liar that fills its places holds up no other.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use swell_codec::Root;
 
-use super::{Follower, LATE, Reason, STALLED};
+use super::upstream::Upstream;
+use super::{Arrival, Follower, LATE, Reason, STALLED};
 use crate::Time;
 use crate::bucket::Bucket;
 use crate::seam::{Fetch, Priority};
 use crate::serving::MAX_FEEDS;
+use crate::wire::Message;
 
 /// Old blocks are asked for until so many are under way, which leaves room for live ones.
 pub(super) const MAX_OLD: usize = MAX_FEEDS / 2;
@@ -29,22 +33,39 @@ const ROOTS_PER_S: f64 = 40.0;
 /// News that could free a place is acted on no more often than this.
 const PASS_GAP: Duration = Duration::from_millis(10);
 
+/// When the orders were last gone through, and when they next are.
 pub(super) struct Finds {
-    /// When each ordered root was last asked for, and how often it has been.
-    asked: BTreeMap<Root, (Time, u32)>,
-    budget: Bucket,
     passed_at: Time,
     pub due_at: Time,
 }
 
 impl Finds {
     pub fn new() -> Self {
-        let budget = Bucket::new(ROOTS_PER_S, ANSWER_TIME);
-        Self { asked: BTreeMap::new(), budget, passed_at: Time::ZERO, due_at: Time::NEVER }
+        Self { passed_at: Time::ZERO, due_at: Time::NEVER }
     }
 
     pub fn wake(&mut self) {
         self.due_at = self.due_at.min(self.passed_at + PASS_GAP);
+    }
+}
+
+/// The questions for roots that one upstream has been sent.
+pub(super) struct Questions {
+    /// When each ordered root was last asked for, and how often it has been.
+    asked: BTreeMap<Root, (Time, u32)>,
+    budget: Bucket,
+}
+
+impl Questions {
+    pub fn new() -> Self {
+        Self { asked: BTreeMap::new(), budget: Bucket::new(ROOTS_PER_S, ANSWER_TIME) }
+    }
+
+    /// True if this block needs no question now. One that gains slowly does, since a liar may be dripping it.
+    fn is_coming(&self, now: Time, arrival: &Arrival) -> bool {
+        let asked_at = self.asked.get(&arrival.id.root).map_or(Time::ZERO, |&(at, _)| at);
+        let late_at = arrival.began_at.max(asked_at) + LATE;
+        arrival.is_gathered() || now < late_at.min(arrival.gained_at + STALLED)
     }
 
     /// A repair does not back off once an upstream `has_offered` its root.
@@ -60,59 +81,70 @@ impl Finds {
 impl Follower {
     /// A root has a new order, which does not wait out the back-off of an earlier one.
     pub fn on_order(&mut self, root: Root) {
-        self.finds.asked.remove(&root);
+        self.upstreams.iter_mut().for_each(|it| _ = it.questions.asked.remove(&root));
         self.wake();
     }
 
-    /// Asks the upstreams for those of the `lacking` roots whose turn has come.
+    /// Asks each upstream for those of the `lacking` roots whose turn has come there.
     pub fn find(&mut self, now: Time, lacking: BTreeMap<Root, &Fetch>) {
         (self.finds.passed_at, self.finds.due_at) = (now, Time::NEVER);
-        self.finds.asked.retain(|root, _| lacking.contains_key(root));
-        if !self.has_source() {
-            return;
-        }
-        let queued = Vec::from_iter(self.upstreams.iter().flat_map(|it| it.queued()));
-        let is_coming = |root: Root, fetch: &Fetch| match self.arrival(root) {
-            Some(it) => it.is_gathered() || now < it.find_at.min(it.gained_at + STALLED),
-            None => fetch.priority == Priority::Repair && queued.contains(&root),
-        };
-        let due = lacking.iter().filter(|&(&root, it)| {
-            self.finds.is_due(now, it, self.arrival(root).is_some()) && !is_coming(root, it)
-        });
-        let mut due = Vec::from_iter(due.map(|(&root, fetch)| {
-            let asked_at = self.finds.asked.get(&root).map(|&(at, _)| at);
-            (
-                fetch.priority == Priority::Repair,
-                asked_at,
-                fetch.priority,
-                fetch.header.map(|it| it.slot),
-                root,
-            )
-        }));
-        due.sort_unstable();
-
-        let open = self.finds.asked.iter().filter(|(_, (at, _))| now - *at < ANSWER_TIME);
-        let open = open.filter(|&(&root, _)| self.arrival(root).is_none()).count();
-        let old = self.arrivals.iter().filter(|it| it.reason == Reason::Ordered).count();
-        // Live blocks that wait for their proposer's cap must not keep every client out.
-        let mut room = MAX_OLD.saturating_sub(self.arrivals.len()).max(1).saturating_sub(open);
-        let mut repair_room =
-            MAX_REPAIRS.saturating_sub(old + open).max(usize::from(old == 0 && room == 0));
-        for (is_repair, .., root) in due {
-            if self.finds.budget.free_at() > now {
-                self.finds.due_at = self.finds.budget.free_at().max(now + PASS_GAP);
-                break;
+        for upstream in &mut self.upstreams[..self.named_count] {
+            upstream.questions.asked.retain(|root, _| lacking.contains_key(root));
+            if upstream.answers() {
+                let due_at = find_at(now, upstream, &lacking, &self.arrivals);
+                self.finds.due_at = self.finds.due_at.min(due_at);
             }
-            let places = if is_repair { &mut repair_room } else { &mut room };
-            match self.arrivals.iter_mut().find(|it| it.id.root == root) {
-                Some(arrival) => arrival.find_at = now + LATE,
-                None if *places == 0 => continue,
-                None => *places -= 1,
-            }
-            self.finds.budget.spend(now, 1);
-            let asked = self.finds.asked.entry(root).or_insert((now, 0));
-            *asked = (now, asked.1.saturating_add(1));
-            self.upstreams.iter_mut().for_each(|upstream| upstream.find(root));
         }
     }
+}
+
+/// Asks one upstream. Returns when it can be asked for more, if only its budget has ended the pass.
+fn find_at(
+    now: Time,
+    upstream: &mut Upstream,
+    lacking: &BTreeMap<Root, &Fetch>,
+    arrivals: &[Arrival],
+) -> Time {
+    let arrival = |root| arrivals.iter().find(|it| it.id.root == root);
+    let (questions, queued) = (&upstream.questions, Vec::from_iter(upstream.queued()));
+    let is_coming = |root: Root, fetch: &Fetch| match arrival(root) {
+        Some(it) => questions.is_coming(now, it),
+        None => fetch.priority == Priority::Repair && queued.contains(&root),
+    };
+    let due = lacking.iter().filter(|&(&root, it)| {
+        questions.is_due(now, it, arrival(root).is_some()) && !is_coming(root, it)
+    });
+    let mut due = Vec::from_iter(due.map(|(&root, fetch)| {
+        let asked_at = questions.asked.get(&root).map(|&(at, _)| at);
+        let slot = fetch.header.map(|it| it.slot);
+        (fetch.priority == Priority::Repair, asked_at, fetch.priority, slot, root)
+    }));
+    due.sort_unstable();
+
+    let open = questions.asked.iter().filter(|(_, (at, _))| now - *at < ANSWER_TIME);
+    let open = open.filter(|&(&root, _)| arrival(root).is_none()).count();
+    let placed =
+        || arrivals.iter().filter(|it| it.is_gathered() || upstream.is_asked_for(it.id.root));
+    let old = placed().filter(|it| it.reason == Reason::Ordered).count();
+    // Live blocks that wait for their proposer's cap must not keep every client out.
+    let mut room = MAX_OLD.saturating_sub(placed().count()).max(1).saturating_sub(open);
+    let mut repair_room =
+        MAX_REPAIRS.saturating_sub(old + open).max(usize::from(old == 0 && room == 0));
+    for (is_repair, .., root) in due {
+        let Questions { asked, budget } = &mut upstream.questions;
+        if budget.free_at() > now {
+            return budget.free_at().max(now + PASS_GAP);
+        }
+        let places = if is_repair { &mut repair_room } else { &mut room };
+        match arrival(root) {
+            Some(_) => {}
+            None if *places == 0 => continue,
+            None => *places -= 1,
+        }
+        budget.spend(now, 1);
+        let asked = asked.entry(root).or_insert((now, 0));
+        *asked = (now, asked.1.saturating_add(1));
+        upstream.send(Message::WatchRoot(root));
+    }
+    Time::NEVER
 }

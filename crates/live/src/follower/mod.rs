@@ -69,8 +69,6 @@ struct Arrival {
     gained_at: Time,
     /// For how much of the time since then no piece of any block has come.
     idle: Duration,
-    /// When the upstreams are next asked for it, although it gains.
-    find_at: Time,
 }
 
 impl Arrival {
@@ -126,10 +124,6 @@ impl Follower {
     pub fn is_held_up(&self, now: Time, root: Root) -> bool {
         let gains = |it: &Arrival| it.held.count() > 0 && now - it.gained_at < STALLED;
         self.arrivals.iter().any(gains) && !self.arrival(root).is_some_and(gains)
-    }
-
-    pub fn has_source(&self) -> bool {
-        self.named().iter().any(Upstream::answers)
     }
 
     /// The rate at which this node may serve its own followers, in bytes a second.
@@ -226,7 +220,6 @@ impl Follower {
                 first_chunk_at: None,
                 gained_at: now,
                 idle: Duration::ZERO,
-                find_at: now + LATE,
             });
         }
         self.arrival(label.id().root)

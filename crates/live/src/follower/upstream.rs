@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use swell_codec::Root;
 
+use super::finds::Questions;
 use super::grant::Grant;
 use crate::capacity::{Intake, Sample};
 use crate::cx::Cx;
@@ -62,6 +63,7 @@ pub(crate) struct Upstream {
     pub key: PublicKey,
     /// A deputy is dialled only once, is asked for no old block, and is not reported to custody.
     pub is_deputy: bool,
+    pub(super) questions: Questions,
     connection: Option<Connection>,
     /// Never, while a dial is under way.
     dial_at: Time,
@@ -80,6 +82,7 @@ impl Upstream {
             peer,
             key,
             is_deputy: false,
+            questions: Questions::new(),
             connection: None,
             dial_at,
             banned_until,
@@ -291,12 +294,6 @@ impl Upstream {
         if let Some(ask) = asks.and_then(|asks| asks.extract_if(.., |it| it.id.root == root).next())
         {
             self.send(Message::Stop(ask.id));
-        }
-    }
-
-    pub fn find(&mut self, root: Root) {
-        if self.answers() && !self.is_deputy {
-            self.send(Message::WatchRoot(root));
         }
     }
 

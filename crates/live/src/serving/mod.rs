@@ -39,6 +39,9 @@ const REQUESTS_PER_S: f64 = 200.0;
 const REQUEST_BURST: Duration = Duration::from_secs(2);
 /// A follower gets so many pieces in a row, which can leave in one system call.
 const RUN: usize = 8;
+/// Live blocks may never pause, so a follower's old blocks have one piece in so many. Where live ones take half of its
+/// downlink, that is about the least share that a validator gives them.
+const OLD_PART: u32 = 4;
 /// The reads of one tick have this many bytes at most, for all followers. Each counts as the second at least.
 const READ_BYTES: usize = 512 << 10;
 const LEAST_READ_BYTES: usize = READ_BYTES / 16;
@@ -101,6 +104,8 @@ struct Seat {
     session: Session,
     /// In the order of serving: live blocks before old ones, and each as they were asked for.
     feeds: Vec<Feed>,
+    /// How many pieces of live blocks it has been sent since the last of an old one.
+    live_run: u32,
     /// The feed that it has just stopped. It may be about to ask for that root under another slot.
     stopped: Option<Feed>,
     /// The chunks that were last read for it, and when.
@@ -132,7 +137,10 @@ impl Seat {
 
     fn next_piece<'a>(&mut self, source: impl Fn(&Feed) -> Source<'a>) -> Option<Piece> {
         self.waits_for = None;
-        for feed in self.feeds.iter_mut().filter(|feed| !feed.is_done()) {
+        let live_count = self.feeds.partition_point(|feed| feed.is_live);
+        let passed = if self.live_run >= OLD_PART - 1 { live_count } else { 0 };
+        let (last, first) = self.feeds.split_at_mut(passed);
+        for feed in first.iter_mut().chain(last).filter(|feed| !feed.is_done()) {
             let root = feed.id.root;
             let next = match source(feed) {
                 Source::Nothing => None,
@@ -147,6 +155,7 @@ impl Seat {
                 }
             };
             if let Some((id, bytes)) = next {
+                self.live_run = if feed.is_live { self.live_run.saturating_add(1) } else { 0 };
                 return Some(Piece { alias: feed.alias, id, hop: Hop::Relay, bytes, hashed: None });
             }
         }
@@ -205,6 +214,7 @@ impl Serving {
             id,
             session: Session::new(now, packet_bytes),
             feeds: Vec::new(),
+            live_run: 0,
             stopped: None,
             read: None,
             read_at: now,

@@ -1,4 +1,5 @@
 mod proposer;
+mod questions;
 
 use super::*;
 use crate::BlockId;
