@@ -151,8 +151,14 @@ impl Drain {
         self.confirmers.iter().map(PeerId)
     }
 
-    /// The next roots to offer to a peer, `most` at most.
-    pub fn next_offer(&mut self, now: Time, peer: PeerId, most: usize) -> Vec<Root> {
+    /// The next roots to offer to a peer, `most` at most. Unless it `is_linked`, it can fetch only those that others have.
+    pub fn next_offer(
+        &mut self,
+        now: Time,
+        peer: PeerId,
+        is_linked: bool,
+        most: usize,
+    ) -> Vec<Root> {
         let (after, due_at) = self.offered.entry(peer).or_default();
         if now < *due_at {
             return Vec::new();
@@ -160,7 +166,8 @@ impl Drain {
         let later = self.open.range(after.unwrap_or(Root::from_bytes([0; 32]))..).copied();
         let lacking = later
             .filter(|root| !self.debts[root].confirmers.contains(peer.0) && Some(*root) != *after);
-        let roots = Vec::from_iter(lacking.take(most));
+        let in_reach = lacking.filter(|root| is_linked || !self.debts[root].confirmers.is_empty());
+        let roots = Vec::from_iter(in_reach.take(most));
         match roots.get(most - 1) {
             Some(&last) => *after = Some(last),
             None => (*after, *due_at) = (None, now + OFFER_AGAIN),

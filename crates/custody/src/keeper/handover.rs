@@ -2,21 +2,23 @@
 //!
 //! A debt ends when it has expired by the peers' slots, or when this disk has nothing of its block. Until then it
 //! needs the confirmations of linked peers with over a third of the stake, in a set of which this node is sure.
+//! Validators that it cannot dial confirm [by letter](letters).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
+use rand::seq::SliceRandom;
 use swell_codec::Root;
 use swell_types::quorum;
 use swell_types::seam::Command;
 use swell_types::wire::List;
-use swell_types::wire::repair::{ROOTS_PER_MESSAGE, Repair, confirmation};
+use swell_types::wire::repair::{Body, ROOTS_PER_MESSAGE, Repair, confirmation};
 use swell_types::{ClaimKey, DiskError, IndexSet, Offence, PeerId, Signature, Slot, Term, Time};
 
 use super::expiry::is_term_over;
 use super::repairing::Round;
-use super::{Keeper, validator_key};
+use super::{Keeper, letters, validator_key};
 use crate::DiskJob;
 use crate::cx::{Cx, LINGER, PRICE_PER_TICK};
 use crate::drain::{Debt, Drain, NO_TERM, Nonce};
@@ -29,6 +31,8 @@ const PEERS_PER_SPARE: usize = 8;
 /// Another peer is asked in place of one that has not linked this long after its first dial.
 const DIAL_PATIENCE: Duration = Duration::from_secs(1);
 const OFFERS_PER_TICK: usize = 4;
+/// Validators that cannot be dialled are asked only if the others are too few, or after so many widenings.
+const STEPS_BEFORE_LETTERS: usize = 30;
 /// A process has linked to the peers that are up within this time of its start.
 const LINKING_TIME: Duration = Duration::from_secs(3);
 
@@ -215,7 +219,7 @@ impl Keeper {
         let first_retained = cx.members.calendar().oldest(refused_in.unwrap_or(0));
         self.handover.skips_round = self.may_skip_round(cx);
         let (ledger, state) = (&self.ledger, &mut self.handover);
-        let silent = self.drain.confirmers().filter(|&peer| !cx.is_live(peer));
+        let silent = self.drain.confirmers().filter(|&peer| !self.letters.reaches(cx, peer));
         let counted_by = (sure_set(cx), silent.map(|peer| peer.0).collect());
         if state.counted_by != counted_by {
             state.counted_by = counted_by;
@@ -242,7 +246,12 @@ impl Keeper {
             self.write_flag(cx);
         }
         self.review_debts(cx);
-        self.drain.confirmers().for_each(|peer| cx.command(Command::Keep(peer, LINGER)));
+        for peer in Vec::from_iter(self.drain.confirmers()) {
+            match cx.link(peer) {
+                Some(_) => cx.command(Command::Keep(peer, LINGER)),
+                None => self.ask_by_letter(cx, peer),
+            }
+        }
         if self.drain.open().next().is_none() || cx.is_follower() {
             self.handover.settled_at = cx.now;
             return;
@@ -252,7 +261,19 @@ impl Keeper {
         for peer in linked {
             self.handover.dialled.remove(&peer);
             cx.command(Command::Keep(peer, LINGER));
-            self.offer(cx, peer);
+            self.offer(cx, peer, peer);
+        }
+        let mut hidden = Vec::from_iter(to_dial.extract_if(.., |peer| cx.members.is_hidden(*peer)));
+        // They share the relays' budgets.
+        hidden.shuffle(cx.rng);
+        for peer in hidden {
+            if self.letters.reaches(cx, peer)
+                && let Some(relay) = letters::relay_to(cx, peer)
+            {
+                self.offer(cx, relay, relay);
+                self.offer(cx, peer, relay);
+            }
+            self.ask_by_letter(cx, peer);
         }
         // Those that are down must not use up the dials.
         to_dial.sort_by_key(|peer| self.handover.dialled.get(peer).map(|&(_, last)| last));
@@ -266,8 +287,14 @@ impl Keeper {
     fn peers_to_ask(&self, cx: &Cx) -> Vec<PeerId> {
         let steps = (cx.now - self.handover.settled_at).div_duration_f64(WIDEN_EVERY) as usize;
         let (mut peers, mut hopeful, mut most) = (Vec::new(), IndexSet::EMPTY, None);
-        let is_in_reach = |peer: &PeerId| cx.is_live(*peer) || !cx.members.is_hidden(*peer);
-        for peer in cx.quorum.candidates().iter().copied().filter(is_in_reach) {
+        let (in_reach, hidden): (Vec<_>, Vec<_>) = (cx.quorum.candidates().iter())
+            .partition(|&&peer| cx.is_live(peer) || !cx.members.is_hidden(peer));
+        let first_hidden = in_reach.len();
+        let hidden = hidden.into_iter().filter(|&peer: &PeerId| cx.link(peer).is_none());
+        for (nth, peer) in in_reach.into_iter().chain(hidden).enumerate() {
+            if nth == first_hidden && most.is_some() && steps < STEPS_BEFORE_LETTERS {
+                break;
+            }
             peers.push(peer);
             let dialled = self.handover.dialled.get(&peer);
             if cx.is_live(peer) || dialled.is_none_or(|&(at, _)| cx.now - at < DIAL_PATIENCE) {
@@ -284,19 +311,25 @@ impl Keeper {
         peers
     }
 
-    fn offer(&mut self, cx: &mut Cx, peer: PeerId) {
+    /// Offers debts to a peer, on its own link or a relay's.
+    fn offer(&mut self, cx: &mut Cx, peer: PeerId, link: PeerId) {
         let Some(nonce) = self.drain.nonce else { return };
         for _ in 0..OFFERS_PER_TICK * cx.scale() {
-            if cx.budget(peer) <= PRICE_PER_TICK * cx.scale() / 2 {
+            if cx.budget(link) <= PRICE_PER_TICK * cx.scale() / 2 {
                 return;
             }
-            let roots = self.drain.next_offer(cx.now, peer, ROOTS_PER_MESSAGE).into_iter();
+            let roots =
+                self.drain.next_offer(cx.now, peer, link == peer, ROOTS_PER_MESSAGE).into_iter();
             let blocks = Vec::from_iter(roots.filter_map(|root| {
                 Some((self.ledger.get(root)?.commitment, self.drain.term(cx.now, root)?))
             }));
-            if !blocks.is_empty() {
-                cx.request(peer, Repair::Offer { nonce, blocks: List(blocks) });
-            }
+            let (blocks, stamp) = (List(blocks), cx.now.as_nanos());
+            let offer = match () {
+                _ if blocks.0.is_empty() => None,
+                _ if link == peer => Some(Repair::Offer { nonce, blocks }),
+                _ => letters::signed(cx, peer, nonce, stamp, Body::Offer { blocks }),
+            };
+            offer.into_iter().for_each(|offer| _ = cx.request(link, offer));
         }
     }
 
@@ -315,6 +348,11 @@ impl Keeper {
         {
             return cx.command(Command::Ban(peer, Offence::BadReceipt));
         }
+        self.count_confirmations(cx, peer, blocks);
+    }
+
+    /// Takes the terms that a peer has signed for this drain.
+    pub(super) fn count_confirmations(&mut self, cx: &Cx, peer: PeerId, blocks: &[(Root, Term)]) {
         for &(root, kept) in blocks {
             if kept == NO_TERM {
                 self.drain.on_retracted(root, peer, |peers| self.handover.suffice(cx, peers));

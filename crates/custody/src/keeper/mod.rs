@@ -21,6 +21,7 @@
 //! | `recording` | the records of other validators' pins |
 //! | `handover` | this node's drain |
 //! | `takeover` | the blocks that a draining peer offers |
+//! | `letters` | a drain between validators that cannot link |
 //! | `spares` | the blocks of a process on standby |
 //! | `queries` | what others may ask |
 
@@ -33,6 +34,7 @@ mod handover;
 mod headers;
 mod holders;
 mod judging;
+mod letters;
 mod lists;
 mod lost_pins;
 mod queries;
@@ -56,6 +58,7 @@ use self::dating::Dating;
 use self::downtime::Downtime;
 use self::expiry::Expiry;
 use self::handover::Handover;
+use self::letters::Letters;
 use self::lost_pins::LostPins;
 pub use self::queries::{Facts, Listing};
 use self::recording::Recording;
@@ -103,6 +106,7 @@ pub struct Keeper {
     drain: Drain,
     handover: Handover,
     takeovers: Takeovers,
+    letters: Letters,
     spares: Spares,
 }
 
@@ -135,6 +139,7 @@ impl Keeper {
             drain: Drain::default(),
             handover: Handover::default(),
             takeovers: Takeovers::default(),
+            letters: Letters::default(),
             spares: Spares::default(),
         }
     }
@@ -143,7 +148,10 @@ impl Keeper {
     /// `Banned`, and gives `Output::Answer` with each verdict.
     pub(crate) fn on_report(&mut self, cx: &mut Cx, report: &Report) {
         match report {
-            Report::LinkUp(peer) => self.on_link_up(cx, *peer),
+            Report::LinkUp(peer) => {
+                self.end_letters(cx, *peer);
+                self.on_link_up(cx, *peer);
+            }
             Report::LinkDown(peer) => {
                 self.repairing.on_link_down(*peer);
                 self.saving.buffer.on_link_down(*peer);
@@ -157,6 +165,7 @@ impl Keeper {
                 self.tick_repair(cx);
                 self.tick_downtime(cx);
                 self.tick_pins(cx);
+                self.tick_letters(cx);
                 self.tick_drain(cx);
                 self.tick_takeovers(cx);
                 self.tick_spares(cx);
@@ -214,6 +223,7 @@ impl Keeper {
                     self.jobs.on_listed(cx.now, root, peer, false);
                 }
             }
+            Repair::Relayed { letter, signature } => self.on_letter(cx, peer, letter, *signature),
             Repair::Check { root } => self.on_check(cx, peer, *root),
             Repair::Holds { root, seen_in } => self.on_holds(cx, peer, *root, *seen_in),
             Repair::Offer { nonce, blocks } => self.on_offer(cx, peer, *nonce, &blocks.0),

@@ -473,6 +473,7 @@ impl Keeper {
         }
         self.ledger.on_lost(root, chunks, keys);
         self.takeovers.on_lost(root);
+        self.letters.losses += 1;
         self.review(cx, root);
         if !keys.is_empty() {
             // The whole directory may have gone, and the log of records with it.

@@ -187,8 +187,9 @@ impl Keeper {
                 if let Some(header) = self.candidates.latest(root) {
                     self.judge(cx, &header);
                 }
-                if self.ledger.get(root).is_some_and(|entry| self.may_lack_header(peer, entry)) {
-                    self.repairing.blocks.begin(cx.now, peer, None);
+                if self.ledger.get(root).is_some_and(|entry| self.may_lack_header(cx, peer, entry))
+                {
+                    self.repairing.blocks.begin(cx.now, self.letters.link_to(cx, peer), None);
                 }
             }
         }
@@ -239,7 +240,7 @@ impl Keeper {
         entry.is_verdict_due |= !entry.is_owed_whole();
         self.review(cx, root);
         self.jobs.on_offered(cx.now, root, peer, is_only_offered);
-        self.jobs.on_listed(cx.now, root, peer, false);
+        self.jobs.on_listed(cx.now, root, self.letters.link_to(cx, peer), false);
     }
 
     pub(super) fn tick_takeovers(&mut self, cx: &mut Cx) {
@@ -290,11 +291,11 @@ impl Keeper {
     }
 
     /// True if this node has adopted a block with no header, and has yet to read whether the drainer lists one.
-    fn may_lack_header(&self, peer: PeerId, entry: &Entry) -> bool {
+    fn may_lack_header(&self, cx: &Cx, peer: PeerId, entry: &Entry) -> bool {
         let adopted = entry.lease(ClaimKey::Adopted).filter(|_| entry.latest_slot().is_none());
         adopted.zip(self.takeovers.drainers.get(&peer)).is_some_and(|(lease, drainer)| {
             let since = drainer.first_offer_at.max(lease.since.before(RECENT_LIST));
-            self.repairing.blocks.completed().get(&peer) < Some(&since)
+            self.repairing.blocks.completed().get(&self.letters.link_to(cx, peer)) < Some(&since)
         })
     }
 
@@ -303,7 +304,7 @@ impl Keeper {
             let synced = || entry.latest().filter_map(|lease| entry.synced(lease.claim.key()));
             let has_any_header = match entry.latest_slot() {
                 Some(_) => synced().any(|it| it.lease.claim.signed().is_some()),
-                None => !self.may_lack_header(peer, entry),
+                None => !self.may_lack_header(cx, peer, entry),
             };
             self.may_take_over(cx, term)
                 && has_any_header
@@ -331,8 +332,10 @@ impl Keeper {
                     term.left_ms.min(self.ledger.retention.promised().as_millis() as u64);
             }
         }
-        if !blocks.is_empty() {
-            cx.answer(peer, signed(cx, key, nonce, blocks));
+        match cx.link(peer) {
+            _ if blocks.is_empty() => {}
+            Some(_) => cx.answer(peer, signed(cx, key, nonce, blocks)),
+            None => self.letters.confirm(cx, peer, blocks),
         }
     }
 }

@@ -1,7 +1,10 @@
 //! The messages with which ledgers are compared, pins are recorded, and a drain hands blocks over.
 
+mod letter;
+
 use swell_codec::{Commitment, Root};
 
+pub use self::letter::{Body, Letter};
 use super::{Control, List, wire_enum, wire_struct};
 use crate::{BlockId, ChainId, Header, PinRecord, PublicKey, Signature, Slot, Term};
 
@@ -101,6 +104,8 @@ wire_enum! {
         8 => Locate { id: u32, prefixes: List<[u8; 8], PREFIXES_PER_MESSAGE> },
         /// The answer to `Locate`: the positions of those roots in the question.
         9 => Located { id: u32, positions: List<u8, PREFIXES_PER_MESSAGE> },
+        /// A signed letter of a drain. A receiver that it is not for passes it on.
+        20 => Relayed { letter: Box<Letter>, signature: Signature },
     }
 }
 
@@ -132,6 +137,10 @@ impl Repair {
         match self {
             Self::Compare { pages, .. } => usize::from(*pages).clamp(1, MAX_PAGES.into()),
             Self::Offer { .. } | Self::Locate { .. } => 4,
+            Self::Relayed { letter, .. } => match &letter.body {
+                Body::Offer { blocks } if !blocks.0.is_empty() => 4,
+                _ => 1,
+            },
             _ => 1,
         }
     }

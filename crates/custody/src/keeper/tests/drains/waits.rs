@@ -77,3 +77,62 @@ fn a_leaver_whose_chain_has_stopped_learns_from_refusals_that_its_blocks_have_ex
         assert!(drains(&mut net, 4), "{does_restart}");
     }
 }
+
+#[test]
+fn a_node_behind_nat_drains_though_those_with_an_address_have_too_little_stake() {
+    for (count, hidden) in [(4, 3), (9, 7), (40, 38)] {
+        let (mut net, node) = (Net::new(count, hidden, by_default), count - 1);
+        published(&mut net, 0..count);
+        let roots = Vec::from_iter((0..50).map(|_| supplied(&mut net, [node])));
+        assert!(drains(&mut net, node), "among {count}");
+        for root in roots {
+            assert!(3 * (0..node).filter(|&other| net.hold([other], root)).count() > count);
+        }
+        assert!(!net.run_until(30, |net| !net.keeper(node).is_safe_to_wipe()), "among {count}");
+    }
+}
+
+#[test]
+fn a_relayed_confirmation_ends_with_its_signers_process_or_disk() {
+    let losses: [fn(&mut Net, usize); 3] = [Net::stop, Net::wipe, Net::delete_directory];
+    for lose in losses {
+        let mut net = Net::new(4, 3, by_default);
+        let root = supplied(&mut net, [3]);
+        net.stop(2);
+        assert!(drains(&mut net, 3));
+        lose(&mut net, 1);
+        net.nodes[1].disk.is_full = true;
+        net.run(6);
+        assert!(!drains(&mut net, 3));
+        net.wipe(1);
+        assert!(drains(&mut net, 3) && net.hold([1], root));
+    }
+}
+
+#[test]
+#[should_panic(expected = "it may have the rest")]
+fn known_issue_half_sent_a_drain_hands_over_a_part_while_a_validator_is_down() {
+    let mut net = Net::new(9, 0, by_default);
+    let root = published(&mut net, [1]);
+    (1..3).for_each(|node| net.stop(node));
+    net.nodes[1].disk.roots.get_mut(&root).unwrap().0 = (0..3).into();
+    net.start(1);
+    assert!(drains(&mut net, 1), "it may have the rest");
+}
+
+#[test]
+#[should_panic(expected = "one key's room is full")]
+fn known_issue_gathered_a_roll_of_drains_hands_over_any_number_of_the_largest_blocks() {
+    let mut net = Net::new(5, 0, |config| config.max_block_bytes = 100);
+    net.nodes[3].disk.is_full = true;
+    net.stop(4);
+    (0..3 * 395).for_each(|nth| _ = supplied(&mut net, [nth % 3]));
+    for node in 0..3 {
+        assert!(drains(&mut net, node));
+        net.input(node, Input::Drain(false));
+    }
+    // The three have gathered all, and now one of them makes way for a peer that has none.
+    net.stop(1);
+    net.wipe(3);
+    assert!((0..3).any(|_| drains(&mut net, 0)), "one key's room is full");
+}
