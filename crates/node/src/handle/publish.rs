@@ -40,10 +40,6 @@ impl Node {
         slot: Slot,
         block: Block,
     ) -> Result<Publication, Error> {
-        self.unattended(async move |node| node.sign_and_send(slot, block).await).await
-    }
-
-    async fn sign_and_send(&self, slot: Slot, block: Block) -> Result<Publication, Error> {
         let _running = self.begin_publishing()?;
         let bytes = block.len() as u64;
         let begin = move |driver: &mut Driver| {
@@ -51,6 +47,15 @@ impl Node {
             Ok(driver.swarm().live().slow_downlink())
         };
         let rate = self.once_caught_up(begin).await?;
+        self.unattended(async move |node| node.sign_and_send(slot, block, rate).await).await
+    }
+
+    async fn sign_and_send(
+        &self,
+        slot: Slot,
+        block: Block,
+        rate: f64,
+    ) -> Result<Publication, Error> {
         let permit = permit(&self.0.jobs.publishing).await;
         let (coding, stock) = (self.0.coding.clone(), self.0.stock.clone());
         let encode =

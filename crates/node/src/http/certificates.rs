@@ -128,6 +128,9 @@ pub async fn verify_certificate(
     let too_large = |_| Failure::bad_request(format!("send {MAX_BYTES} bytes at most"));
     let (bytes, _hold) = uploads.receive(body, client, MAX_BYTES, Turn::First, too_large).await?;
     let (header, receipts) = decoder.run(bytes.clone(), format, outline).await?;
+    if receipts > MAX_VALIDATORS {
+        return Err(Failure::bad_request("this has more receipts than any set has validators"));
+    }
     let (chain, epoch) = node.await_set(header.slot).await?;
     if receipts > epoch.roster().validators().len() {
         let fault = "this has more receipts than its slot has validators";
