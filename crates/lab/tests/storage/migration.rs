@@ -281,28 +281,47 @@ fn nothing_is_saved_while_an_old_directorys_identity_is_unread_or_cannot_be_repl
     }
 }
 
+/// The retentions of a directory's claims, in slots, after starts with these. The last start renews a supply.
+fn retentions_after(disk: MemoryDisk, starts: &[u64]) -> Vec<u64> {
+    use swell_protocol::custody::{DiskNews, Input, Promise};
+    for (nth, &slots) in starts.iter().enumerate() {
+        let store = open(&disk);
+        store.set_promise(Promise {
+            slots,
+            time: Duration::from_secs(slots),
+            is_timed: slots > 100,
+        });
+        store.write();
+        if nth + 1 == starts.len() {
+            store.supply(301, &block(2).encoded).unwrap();
+        }
+    }
+    let store =
+        swell_store::Store::open(Arc::new(disk), &chain(), &crate::key(), Default::default());
+    let mut retentions = Vec::new();
+    for news in store.unwrap().take_news() {
+        if let swell_protocol::Input::Custody(Input::Disk(DiskNews::Promised(_, claims))) = news {
+            for (_, Promise { slots, time, is_timed }, _) in claims {
+                assert_eq!((time.as_secs(), is_timed), (slots, slots > 100));
+                retentions.push(slots);
+            }
+        }
+    }
+    retentions
+}
+
 #[test]
 fn old_claims_keep_the_retention_under_which_they_were_migrated() {
-    use swell_protocol::custody::{DiskNews, Input, Promise};
-    let promise =
-        |slots| Promise { slots, time: Duration::from_secs(slots), is_timed: slots > 100 };
     for disk in [written_by("02005d91"), directory("format-4/2e02cc78")] {
-        for slots in [5000, 100] {
-            let store = open(&disk);
-            store.set_promise(promise(slots));
-            store.write();
-            if slots == 100 {
-                store.supply(301, &block(2).encoded).unwrap();
-            }
-        }
-        let store =
-            swell_store::Store::open(Arc::new(disk), &chain(), &crate::key(), Default::default());
-        let mut promises = Vec::new();
-        for news in store.unwrap().take_news() {
-            if let swell_protocol::Input::Custody(Input::Disk(DiskNews::Promised(_, all))) = news {
-                promises.extend(all.iter().map(|claim| claim.1));
-            }
-        }
-        assert!(promises.len() >= 2 && promises.iter().all(|&it| it == promise(5000)));
+        let retentions = retentions_after(disk, &[5000, 100]);
+        assert!(retentions.len() >= 2 && retentions.iter().all(|&slots| slots == 5000));
     }
+}
+
+/// The directory would be the same had it been written under a retention of 5,000 slots.
+#[test]
+#[should_panic(expected = "nothing shows the earlier retention")]
+fn known_issue_upgrade_retention_old_claims_outlast_one_that_the_first_start_lowers() {
+    let retentions = retentions_after(directory("format-4/2e02cc78"), &[100]);
+    assert!(retentions.iter().all(|&slots| slots >= 5000), "nothing shows the earlier retention");
 }
