@@ -21,6 +21,8 @@ pub struct Evidence {
 pub struct Ledger {
     /// True if it has enough chunks for the verdict, or a part of its disk is unread.
     pub may_hold: bool,
+    /// True if it owes and holds some chunks, and has never had to rebuild the block.
+    pub holds_part: bool,
     /// True if this process has reached the verdict.
     pub has_verdict: bool,
     /// True if it once had the block, and every claim has ended.
@@ -80,7 +82,7 @@ impl Evidence {
             Absence::Held
         } else if is_old && is_proven && may_expire && !replies.is_coming {
             Absence::Expired
-        } else if is_old || !network.is_current {
+        } else if is_old || !network.is_current || (ledger.holds_part && !replies.is_denied) {
             Absence::CatchingUp
         } else {
             replies.refused_bytes.map_or(Absence::Missing, Absence::TooLarge)

@@ -12,6 +12,7 @@ fn all() -> impl Iterator<Item = Evidence> {
             |at: u32| [None, Some(AGED), Some(OUTRUN), Some(RETAINED)][(bits >> at & 3) as usize];
         Evidence {
             ledger: Ledger {
+                holds_part: false,
                 may_hold: flag(0),
                 has_verdict: flag(1),
                 is_deleted: flag(2),

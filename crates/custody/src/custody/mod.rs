@@ -12,11 +12,12 @@ use rand_chacha::ChaCha8Rng;
 use swell_codec::{Commitment, Root};
 use swell_types::quorum::Quorum;
 use swell_types::seam::{Links, Report};
+use swell_types::wire::repair::Slots;
 use swell_types::{Absence, Checked, Config, Header, Membership, PeerId, Slot, Time};
 
 use self::parts::Parts;
 use crate::cx::{Cx, Env};
-use crate::keeper::Keeper;
+use crate::keeper::{Keeper, Proof};
 use crate::view::{Reach, View};
 use crate::{Input, Output, links};
 
@@ -181,22 +182,28 @@ impl Custody {
             && view.is_caught_up(members)
             && keeper.is_in_touch(&self.env(now, members)))
         {
-            self.knows_headers(now, members, facts.header.map_or(0, |header| header.slot))?;
+            let (proof, from) =
+                facts.header.map_or((Proof::Denial, 0), |it| (Proof::Latest, it.slot));
+            self.has_proof(&self.env(now, members), proof, Slots::onwards(from))?;
         }
         Ok(facts.header)
     }
 
-    /// Fails with `Held` or `CatchingUp` if this node may lack a header that a quorum has, of slot `from` or later.
-    /// It must then deny no header, and call none the latest.
+    /// Fails with `Held` or `CatchingUp` if this node may lack a header of this slot that a quorum has.
     pub fn knows_headers(
         &self,
         now: Time,
         members: &Membership,
-        from: Slot,
+        slot: Slot,
     ) -> Result<(), Absence> {
-        let env = self.env(now, members);
-        let mut evidence = self.parts.general_evidence(&env);
-        evidence.network.is_current &= self.keeper().knows_headers(&env, from);
+        // A chain may need the current slot's list in order to go on, and that list claims no end.
+        let proof = if slot < members.slot() { Proof::Denial } else { Proof::Latest };
+        self.has_proof(&self.env(now, members), proof, Slots::only(slot))
+    }
+
+    fn has_proof(&self, env: &Env, proof: Proof, slots: Slots) -> Result<(), Absence> {
+        let mut evidence = self.parts.general_evidence(env);
+        evidence.network.is_current &= self.keeper().knows_headers(env, proof, slots);
         match evidence.absence() {
             Absence::Missing | Absence::Expired => Ok(()),
             absence => Err(absence),

@@ -4,11 +4,12 @@ use swell_codec::Root;
 use swell_types::seam::{Command, Priority, Report, Standing};
 use swell_types::wire::Control;
 use swell_types::wire::lookup::Lookup;
+use swell_types::wire::repair::Slots;
 use swell_types::{Absence, Config, Event, Membership, PeerId, Slot, Time};
 
 use crate::cx::Cx;
 use crate::fetches::{Fetches, Review};
-use crate::keeper::{Facts, Keeper};
+use crate::keeper::{Facts, Keeper, Proof};
 use crate::search::{self, Search, Wanted};
 use crate::view::{Local, Monitor};
 use crate::writes::Supply;
@@ -43,11 +44,12 @@ impl Parts {
     }
 
     fn local(&self, cx: &Cx) -> Local {
+        let current = Slots::onwards(cx.members.current_epoch().first_slot());
         Local {
             reached: self.keeper.reached(),
             aged: self.keeper.aged_slot(cx.now),
             lasting: self.keeper.lasting_slot(cx),
-            knows_headers: self.keeper.knows_headers(cx, cx.members.current_epoch().first_slot()),
+            knows_headers: self.keeper.knows_headers(cx, Proof::Latest, current),
             awaits_poll: self.keeper.awaits_poll(),
         }
     }
@@ -116,7 +118,7 @@ impl Parts {
             self.request(cx, root, slot);
         }
         let evidence = self.evidence(cx, root, slot, cx.now);
-        if evidence.is_old() && !evidence.ledger.may_hold {
+        if (evidence.is_old() || evidence.ledger.holds_part) && !evidence.ledger.may_hold {
             self.search.hurry(cx, root);
         }
     }

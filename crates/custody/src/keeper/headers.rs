@@ -123,27 +123,62 @@ impl Keeper {
             cx.report(Event::Equivocation(Box::new([first, header])));
         }
         self.ledger.claim(cx.now, header.commitment, Claim::Published { header });
-        let epoch = cx.members.epoch_of(header.slot);
-        let takes_part =
-            cx.is_follower() || epoch.is_some_and(|it| it.find(&cx.members.key()).is_some());
-        let oldest = self.ledger.retention.oldest();
-        // A node that has once been in step still owes the verdicts of the slots in which it lagged.
-        let first_due = self.expiry.in_step_from.unwrap_or(Slot::MAX);
-        let first_due = first_due.min(self.repairing.first_attended_slot);
-        let entry = self.ledger.get_mut(root).expect("it has just been claimed");
-        entry.unreported.retain(|block| block.slot >= oldest);
-        entry.unreported.insert(header.id());
-        entry.is_verdict_due |= takes_part && header.slot >= first_due;
         if header.proposer == cx.members.key() {
             self.drain.add(cx.now, root);
         }
-        // Only a block that was published here takes no time.
-        let elapsed = Duration::from_micros((header.proposer != cx.members.key()).into());
-        self.report_known_verdict(cx, root, Timing { verdict: elapsed, ..Timing::default() });
+        self.await_verdict(cx, &header);
         self.review(cx, root);
         if let [first] = rivals[..] {
             self.review(cx, first.commitment.root());
         }
+    }
+
+    /// True if this node must raise a verdict event for each block of a slot, even if nobody asks.
+    fn owes_verdicts(&self, cx: &Cx, slot: Slot) -> bool {
+        let epoch = cx.members.epoch_of(slot);
+        let takes_part =
+            cx.is_follower() || epoch.is_some_and(|it| it.find(&cx.members.key()).is_some());
+        // A node that has once been in step still owes the verdicts of the slots in which it lagged.
+        let first_due = self.expiry.in_step_from.unwrap_or(Slot::MAX);
+        takes_part && slot >= first_due.min(self.repairing.first_attended_slot)
+    }
+
+    /// Claims a copy of a block. If its header is accepted, and the chain has only outrun it, it has its events.
+    pub(super) fn claim_copy(
+        &mut self,
+        cx: &mut Cx,
+        header: Header,
+        left_ms: u64,
+        is_accepted: bool,
+    ) {
+        let (block, claim) = (header.id(), Claim::Copied { header, left_ms, is_accepted });
+        let is_new = self.ledger.get(block.root).is_none_or(|it| it.accepted(block).is_none());
+        self.ledger.claim(cx.now, header.commitment, claim);
+        if is_accepted
+            && is_new
+            && header.slot < *cx.members.live_slots().start()
+            && cx.members.has_slot(header.slot, &header.proposer) != Some(false)
+            && self.expiry.in_step_from.is_some()
+            && self.owes_verdicts(cx, header.slot)
+        {
+            cx.report(Event::Announced(Box::new(header), header.proposer));
+            self.await_verdict(cx, &header);
+        }
+        self.review(cx, block.root);
+    }
+
+    /// Has a header that has just been claimed get its verdict event.
+    fn await_verdict(&mut self, cx: &mut Cx, header: &Header) {
+        let (root, is_due) = (header.commitment.root(), self.owes_verdicts(cx, header.slot));
+        let entry = self.ledger.get_mut(root).expect("it has just been claimed");
+        while entry.unreported.first().is_some_and(|&block| entry.accepted(block).is_none()) {
+            entry.unreported.pop_first();
+        }
+        entry.unreported.insert(header.id());
+        entry.is_verdict_due |= is_due;
+        // Only a block that was published here takes no time.
+        let elapsed = Duration::from_micros((header.proposer != cx.members.key()).into());
+        self.report_known_verdict(cx, root, Timing { verdict: elapsed, ..Timing::default() });
     }
 
     /// Raises the events that a root's headers lack, if it has a verdict that this node can still give.

@@ -169,9 +169,7 @@ impl Keeper {
         if has_room && is_accepted && is_ordinary {
             self.accept(cx, header);
         } else if has_room {
-            let claim = Claim::Copied { header, left_ms: left.as_millis() as u64, is_accepted };
-            self.ledger.claim(cx.now, header.commitment, claim);
-            self.review(cx, root);
+            self.claim_copy(cx, header, left.as_millis() as u64, is_accepted);
         }
         has_room
     }
@@ -189,34 +187,29 @@ impl Keeper {
         latest.is_some_and(|it| self.doubts(cx, it, true))
     }
 
-    /// A header whose turn this node was never told, or that is over its limit, is in doubt until enough peers list it, or a quorum does not.
+    /// A header whose turn this node was never told, or that is too old or too large, is in doubt until enough peers list it, or a quorum does not.
     fn doubts(&self, cx: &Env, candidate: &Candidate, is_closed: bool) -> bool {
         let (block, members) = (candidate.header.id(), cx.members);
         let is_too_large =
             candidate.header.commitment.layout().block_bytes() > cx.config.max_block_bytes;
         let is_due = block.slot < *members.live_slots().start()
             || (is_too_large && !candidate.vouchers.is_empty());
+        // A fast chain leaves a slot behind while its block is still owed.
+        let is_outrun = block.slot < members.oldest_slot()
+            && candidate.fate() != Fate::Settled
+            && cx.now + LEAST_LEFT <= candidate.owed_until;
+        let is_refused = is_too_large || (is_outrun && !candidate.vouchers.is_empty());
         let is_unjudged = is_due
             && members.schedule_of(block.slot).is_some()
-            && members.has_slot(block.slot, &block.proposer).is_none_or(|has| has && is_too_large)
+            && members.has_slot(block.slot, &block.proposer).is_none_or(|has| has && is_refused)
             && self.ledger.retention.is_owed(cx.now, Some(block.slot), candidate.owed_until)
             && self.ledger.get(block.root).and_then(|entry| entry.accepted(block)).is_none();
         // A live slot is never closed, and its list claims no end. Lists that are newer than the doubt settle it.
         let is_live = members.live_slots().contains(&block.slot);
         let since = candidate.vouched_at.filter(|_| is_live).unwrap_or_default();
-        let lacks_it = |peer: PeerId| {
-            self.repairing.blocks.completed().get(&peer) >= Some(&since)
-                && !candidate.vouchers.contains(peer.0)
-        };
-        let is_denied = || match () {
-            // One honest upstream is enough, and it may be the one that lists the header.
-            _ if cx.is_follower() => false,
-            _ if members.is_out_of_reach() || members.is_outside() => {
-                let lacking = cx.live_peers().filter(|&it| lacks_it(it)).count();
-                Weight::by_count(lacking, cx.live_peers().count()).is_quorum()
-            }
-            _ => cx.reaches_quorum(cx.quorum.epoch(), lacks_it),
-        };
+        // One honest upstream is enough, and it may be the one that lists the header.
+        let is_denied =
+            || !cx.is_follower() && self.is_ruled_out(cx, block.slot, since, &candidate.vouchers);
         is_unjudged && !((is_closed || is_live) && (candidate.vouchers.is_empty() || is_denied()))
     }
 
@@ -225,10 +218,7 @@ impl Keeper {
         let (block, key) = (header.id(), ClaimKey::Copied(header.slot, header.proposer));
         let entry = self.ledger.get(block.root).filter(|entry| entry.accepted(block).is_none());
         if let Some(lease) = entry.and_then(|entry| entry.lease(key)) {
-            let left_ms = lease.term(cx.now).left_ms;
-            let claim = Claim::Copied { header, left_ms, is_accepted: true };
-            self.ledger.claim(cx.now, header.commitment, claim);
-            self.review(cx, block.root);
+            self.claim_copy(cx, header, lease.term(cx.now).left_ms, true);
         }
     }
 

@@ -2,6 +2,8 @@
 //!
 //! No listed header is skipped. If there is no room for one, the pass through that peer's list waits before it.
 
+mod relay;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -50,9 +52,24 @@ impl Keeper {
         if cx.is_clogged(peer) {
             return;
         }
-        let (now, owner) = (cx.now, validator_key(cx, peer));
         let pages = usize::from(if cx.links.is_capped { 1 } else { pages.clamp(1, MAX_PAGES) });
         let per_page = if topic == Topic::Blocks { HEADERS_PER_PAGE } else { ROOTS_PER_MESSAGE };
+        let pages = self.pages(cx, peer, (id, topic), ranges, (pages, per_page));
+        for ((items, sequel), number) in pages.into_iter().zip(0..) {
+            cx.send(peer, Repair::Page { id, number, items, sequel });
+        }
+    }
+
+    /// The pages that answer a comparison. There is at least one.
+    fn pages(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        (id, topic): (u32, Topic),
+        ranges: &Ranges,
+        (pages, per_page): (usize, usize),
+    ) -> Vec<(Items, Sequel)> {
+        let (now, owner) = (cx.now, validator_key(cx, peer));
         let empty = Digests::default();
         let list = match topic {
             // This node has no chunks from a set that it is not in, but it fetches those blocks for a follower.
@@ -65,7 +82,7 @@ impl Keeper {
         let differing = list.differing(id, ranges);
         let found = Vec::from_iter(differing.take(pages * per_page + 1));
         let count = found.len().div_ceil(per_page).clamp(1, pages);
-        for number in 0..count {
+        let page = |number| {
             let places = found.iter().skip(number * per_page).take(per_page);
             let items = match topic {
                 Topic::Blocks => {
@@ -89,8 +106,9 @@ impl Keeper {
                 _ if topic == Topic::Blocks => self.end_of_list(cx, peer),
                 _ => Sequel::End,
             };
-            cx.send(peer, Repair::Page { id, number: number as u8, items, sequel });
-        }
+            (items, sequel)
+        };
+        (0..count).map(page).collect()
     }
 
     /// A block's header, and the milliseconds for which it is still owed, with any [`UNVOUCHED`].
@@ -143,7 +161,7 @@ impl Keeper {
                 self.repairing.pins.on_page(cx.now, peer, &places, sequel);
             }
         }
-        if sequel.is_end() {
+        if sequel.coverage().is_some() {
             self.run_check(cx);
             self.end_round(cx);
         } else {
@@ -161,6 +179,8 @@ impl Keeper {
     ) {
         let set_from = sets.iter().copied().filter(|&it| it <= header.slot).max().unwrap_or(0);
         let root = header.commitment.root();
+        // A list that has come through a relay names no peer to fetch from.
+        let mut holder = Some(peer).filter(|&peer| cx.link(peer).is_some());
         if !self.is_accepted(&header) {
             let known = self.candidates.get(&header).map(|candidate| candidate.header);
             let Some(checked) = known.or_else(|| Checked::header(header, &cx.config.chain)) else {
@@ -179,6 +199,8 @@ impl Keeper {
                 // The signer's record needs every header, whatever becomes of its block.
                 cx.command(Command::Header { header: Box::new(checked), age: None });
             }
+            let listers = self.candidates.get(&header).into_iter().flat_map(|it| it.listers());
+            holder = holder.or(listers.filter(|&it| cx.is_live(it)).last());
             if self.judge(cx, &header) {
                 self.repairing.blocks.on_learnt(cx.now);
                 if self.repairing.round == Round::Listing {
@@ -195,7 +217,9 @@ impl Keeper {
             entry.is_verdict_due = true;
             self.review(cx, root);
         }
-        self.jobs.on_listed(cx.now, root, peer, is_awaited);
+        if let Some(holder) = holder {
+            self.jobs.on_listed(cx.now, root, holder, is_awaited);
+        }
         if is_awaited && validator_key(cx, peer) == Some(header.proposer) {
             let own = self.ledger.headers_of(header.slot, header.proposer);
             // An equivocator's word that it has these blocks is worth no wait.

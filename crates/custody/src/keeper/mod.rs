@@ -62,6 +62,7 @@ use self::letters::Letters;
 use self::lost_pins::LostPins;
 pub use self::queries::{Facts, Listing};
 use self::recording::Recording;
+pub(crate) use self::repairing::Proof;
 use self::repairing::Repairing;
 use self::saving::Saving;
 use self::spares::Spares;
@@ -207,6 +208,8 @@ impl Keeper {
             Repair::Page { id, number, items, sequel } => {
                 self.on_page(cx, peer, (*id, *number), items, *sequel);
             }
+            Repair::CompareVia { route, ranges } => self.on_compare_via(cx, peer, **route, ranges),
+            Repair::PageVia { page, signature } => self.on_page_via(cx, peer, page, *signature),
             Repair::Pins { session, after, upto, records } => {
                 self.on_pins(cx, peer, *session, (*after, *upto), &records.0);
             }

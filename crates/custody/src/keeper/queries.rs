@@ -86,6 +86,12 @@ impl Keeper {
         }
     }
 
+    /// True if this node owes and holds some chunks of a block that it did not see live.
+    pub(crate) fn holds_part(&self, now: Time, root: Root) -> bool {
+        let entry = self.ledger.get(root).filter(|_| self.owes(now, root));
+        entry.is_some_and(|entry| !entry.held().is_empty() && !entry.is_verdict_due)
+    }
+
     /// The other validators that keep a root as a pin, by this node's records.
     pub(crate) fn pinned_by(&self, now: Time, root: Root) -> impl Iterator<Item = PublicKey> {
         self.records.owners_of(now, root, &self.ledger.retention)

@@ -5,7 +5,9 @@
 //! the lists of a quorum and of its keepers, and is not ready until it has what they showed. Readiness may stop
 //! waiting for a further peer or for a block, but the loop goes on asking. A follower's round reads its upstreams' lists.
 
+mod doubts;
 mod knowledge;
+mod reading;
 
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 use std::time::Duration;
@@ -17,7 +19,9 @@ use swell_types::seam::Command;
 
 use swell_types::{BlockId, Config, Epoch, FollowerId, Membership, PeerId, Slot, Time};
 
+pub use self::doubts::Proof;
 use self::knowledge::Knowledge;
+use self::reading::Reading;
 use super::Keeper;
 use super::expiry::is_slot_guessed;
 use crate::cx::{Cx, LINGER};
@@ -84,7 +88,8 @@ pub(super) struct Repairing {
     /// The fingerprints of the sets for which those peers were chosen, the current one first.
     epochs: Vec<u64>,
     knowledge: Knowledge,
-    /// When the first list that the running check has read was begun. Routine comparisons renew each list's own time.
+    reading: Reading,
+    /// When the first sure list of the running check was begun. Routine comparisons renew each list's own time.
     first_list_at: Option<Time>,
     has_been_complete: bool,
     /// The slot at the last look, if it was no guess.
@@ -112,6 +117,7 @@ impl Repairing {
         Self {
             first_attended_slot: members.slot(),
             slot: config.earliest_slot.is_none().then_some(members.slot()),
+            knowledge: Knowledge::new(config.has_run),
             ticked_at: now,
             linked_at: now,
             compare_at: now + COMPARE_EVERY,
@@ -206,6 +212,7 @@ impl Keeper {
             self.locator.on_link_up(peer);
         }
         let state = &mut self.repairing;
+        state.blocks.end_relayed(|it| it == peer);
         if cx.is_follower() || state.visiting.take_if(|it| *it == peer).is_some() {
             state.blocks.begin(cx.now, peer, None);
         }
@@ -256,6 +263,7 @@ impl Keeper {
                 false => first_slot < *cx.members.live_slots().start(),
             };
             if is_void {
+                state.knowledge.doubts.on_gap(cx.now, first_slot);
                 self.begin_round(cx);
             }
             for root in Vec::from_iter(self.ledger.entries().map(|it| it.commitment.root())) {
@@ -271,7 +279,7 @@ impl Keeper {
         state.pins.reset();
         state.dialled.clear();
         state.quorum_at = None;
-        state.knowledge.on_outage(cx.now);
+        state.knowledge.on_outage(cx);
         state.round = Round::Listing;
     }
 
@@ -284,7 +292,7 @@ impl Keeper {
             let is_leap =
                 !calendar.live(previous.unwrap_or(state.first_attended_slot)).contains(&slot);
             if is_leap {
-                state.knowledge.on_leap(cx.now);
+                state.knowledge.on_leap(cx);
             }
             if previous.is_none_or(|previous| slot < previous) {
                 state.first_attended_slot = slot;
@@ -316,7 +324,7 @@ impl Keeper {
         let (now, live_links, state) = (cx.now, cx.live_peers().count(), &mut self.repairing);
         let elapsed = now - std::mem::replace(&mut state.ticked_at, now);
         state.live_links = live_links;
-        state.knowledge.on_tick(now, elapsed);
+        state.knowledge.on_tick(cx, elapsed);
         state.blocks.on_tick();
         let is_away = now - state.linked_at >= PAUSE;
         if live_links > 0 || quorum::is_own(cx.members) {
@@ -336,6 +344,7 @@ impl Keeper {
         if !self.repairing.is_behind {
             self.compare_routinely(cx);
         }
+        self.tick_doubts(cx);
         self.run_check(cx);
         self.widen_check(cx);
         self.run_jobs(cx, elapsed.min(PAUSE));

@@ -65,6 +65,10 @@ enum Source {
 }
 
 impl Candidate {
+    pub fn fate(&self) -> Fate {
+        self.fate
+    }
+
     pub fn vouchers(&self) -> impl Iterator<Item = PeerId> {
         self.vouchers.iter().map(PeerId)
     }

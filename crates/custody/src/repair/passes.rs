@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
-use swell_types::wire::repair::{MAX_PAGES, Repair, Sequel, Topic};
+use rand::seq::IndexedRandom;
+use swell_types::wire::repair::{Coverage, MAX_PAGES, Ranges, Repair, Route, Sequel, Topic};
 use swell_types::{BlockId, PeerId, Slot, Time};
 
 use crate::cx::Cx;
@@ -41,6 +42,38 @@ struct Pass {
     /// Blocks of later slots were published after the pass began.
     last_slot: Option<Slot>,
     step: Step,
+    path: Path,
+}
+
+impl Pass {
+    fn new(now: Time, after: Option<BlockId>, path: Path) -> Self {
+        Self { began_at: now, after, items: 0, last_slot: None, step: Step::Due(now), path }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Path {
+    Direct,
+    /// The next question goes through a relay: the one that has brought the last page, or else any.
+    Relay(Option<PeerId>),
+    /// This relay has been given a question with these ranges.
+    Relayed(PeerId, Box<Ranges>),
+}
+
+impl Path {
+    /// Sends a question through a relay, and says whether it did.
+    fn relay(&mut self, cx: &mut Cx, peer: PeerId, id: u32, ranges: Ranges) -> bool {
+        let relays = cx.relays_to(peer);
+        let last = relays.iter().find(|link| *self == Self::Relay(Some(link.peer)));
+        let relay = last.or_else(|| relays.choose(cx.rng)).map(|link| link.peer);
+        let Some((relay, lister)) = relay.zip(cx.members.key_of(peer)) else { return false };
+        let route = Box::new(Route { asker: cx.members.key(), lister, id });
+        let is_sent = cx.request(relay, Repair::CompareVia { route, ranges: ranges.clone() });
+        if is_sent {
+            *self = Self::Relayed(relay, Box::new(ranges));
+        }
+        is_sent
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -48,8 +81,8 @@ pub struct Passes {
     running: BTreeMap<PeerId, Pass>,
     /// When each peer's last complete pass began.
     completed: BTreeMap<PeerId, Time>,
-    /// How each of those passes ended.
-    ends: BTreeMap<PeerId, Sequel>,
+    /// What each of those lists covers, unless that is everything.
+    limits: BTreeMap<PeerId, Box<Coverage>>,
     learnt_at: Option<Time>,
     /// The signatures that lists have cost since the last tick.
     checks: u32,
@@ -65,24 +98,64 @@ impl Passes {
         &self.completed
     }
 
+    /// What the peer's last list covers, if it was begun at `since` or later.
+    pub fn coverage(&self, peer: PeerId, since: Time) -> Option<&Coverage> {
+        let is_fresh = self.completed.get(&peer).is_some_and(|&at| at >= since);
+        is_fresh.then(|| self.limits.get(&peer).map_or(&Coverage::FULL, |it| &**it))
+    }
+
+    /// The lists that were begun at this time or later.
+    pub fn since(&self, since: Time) -> impl Iterator<Item = (PeerId, &Coverage)> {
+        self.completed.keys().filter_map(move |&peer| Some((peer, self.coverage(peer, since)?)))
+    }
+
     /// True if the peer's last list rested on those of a quorum of the current set.
     pub fn is_sure(&self, peer: PeerId) -> bool {
-        matches!(self.ends.get(&peer), Some(Sequel::End | Sequel::Recent))
+        self.coverage(peer, Time::ZERO).is_some_and(|list| list.unheard.end < Slot::MAX)
     }
 
-    pub fn ended_with(&self, end: Sequel) -> impl Iterator<Item = PeerId> {
-        self.ends.iter().filter(move |it| *it.1 == end).map(|it| *it.0)
+    pub fn is_running(&self, peer: PeerId) -> bool {
+        self.running.contains_key(&peer)
     }
 
-    /// When the peer's running pass began, and how many items it has brought.
+    /// When the peer's running pass began, and how many items it has brought. A peer with no link may be down until it brings one.
     pub fn progress(&self, peer: PeerId) -> Option<(Time, u32)> {
-        self.running.get(&peer).map(|pass| (pass.began_at, pass.items))
+        let pass = self.running.get(&peer).filter(|it| it.path == Path::Direct || it.items > 0);
+        pass.map(|pass| (pass.began_at, pass.items))
     }
 
     /// Begins a pass, unless the peer has one.
     pub fn begin(&mut self, now: Time, peer: PeerId, after: Option<BlockId>) {
-        let pass = Pass { began_at: now, after, items: 0, last_slot: None, step: Step::Due(now) };
-        self.running.entry(peer).or_insert(pass);
+        self.running.entry(peer).or_insert(Pass::new(now, after, Path::Direct));
+    }
+
+    /// Begins a pass through the blocks of a validator that has no link to this node.
+    pub fn begin_relayed(&mut self, now: Time, peer: PeerId) {
+        self.running.entry(peer).or_insert(Pass::new(now, None, Path::Relay(None)));
+    }
+
+    pub fn end_relayed(&mut self, ends: impl Fn(PeerId) -> bool) {
+        self.running.retain(|&peer, pass| pass.path == Path::Direct || !ends(peer));
+    }
+
+    /// The ranges of the question that a relay has brought a page for. Each question is worth one signature check.
+    pub fn take_relayed(&mut self, peer: PeerId, relay: PeerId, answered: u32) -> Option<Ranges> {
+        let pass = self.running.get_mut(&peer)?;
+        let (Path::Relayed(asked, ranges), Step::Asked { id, .. }) = (&pass.path, pass.step) else {
+            return None;
+        };
+        let ranges = ((*asked, id) == (relay, answered)).then(|| (**ranges).clone())?;
+        pass.path = Path::Relay(None);
+        Some(ranges)
+    }
+
+    /// A relay has brought a true page. If it was prompt, it gets the next question too.
+    pub fn keep_relay(&mut self, now: Time, peer: PeerId, relay: PeerId) {
+        if let Some(pass) = self.running.get_mut(&peer)
+            && matches!(pass.step, Step::Asked { at, .. } if now - at < PROMPT)
+        {
+            pass.path = Path::Relay(Some(relay));
+        }
     }
 
     pub fn on_link_down(&mut self, peer: PeerId) {
@@ -146,7 +219,11 @@ impl Passes {
                 }
             }
             let ranges = own.ranges(id, pass.after);
-            if cx.request(peer, Repair::Compare { id, topic, ranges, pages }) {
+            let is_sent = match pass.path {
+                Path::Direct => cx.request(peer, Repair::Compare { id, topic, ranges, pages }),
+                _ => pass.path.relay(cx, peer, id, ranges),
+            };
+            if is_sent {
                 pass.step = Step::Asked { id, page: 0, at: now };
                 free -= usize::from(!is_first);
             }
@@ -175,13 +252,15 @@ impl Passes {
         let Some(pass) = self.running.get_mut(&peer) else { return };
         pass.after = items.iter().copied().max().or(pass.after);
         pass.items = pass.items.saturating_add(items.len() as u32);
+        if let Some(coverage) = sequel.coverage() {
+            self.completed.insert(peer, pass.began_at);
+            self.running.remove(&peer);
+            self.limits.remove(&peer);
+            self.limits.extend((coverage != Coverage::FULL).then(|| (peer, Box::new(coverage))));
+            return;
+        }
         match (sequel, &mut pass.step) {
             (Sequel::Page, Step::Asked { page, .. }) => *page += 1,
-            _ if sequel.is_end() => {
-                self.ends.insert(peer, sequel);
-                self.completed.insert(peer, pass.began_at);
-                self.running.remove(&peer);
-            }
             (Sequel::Soon, _) => pass.step = Step::Due(now + PROMPT / 10),
             (Sequel::More, _) if !items.is_empty() => pass.step = Step::Due(now),
             _ => (pass.after, pass.step) = (None, Step::Due(now + ASK_AGAIN)),

@@ -77,9 +77,11 @@ pub struct Local {
 pub struct View {
     /// True if enough peers have answered, and they support this node's slot and validator set.
     is_supported: bool,
-    /// True if a block could be certified without this node hearing of it. A follower is partitioned
+    /// True if this node reaches no peer, or no quorum. A follower is partitioned
     /// while no upstream knows all the retained headers.
     pub is_partitioned: bool,
+    /// True if the chain has told this node a slot that is a jump beyond its peers'. It may take their blocks for expired.
+    pub(crate) is_ahead: bool,
     /// True if no validator admits this node any more, so that it hears of no block.
     pub has_left: bool,
     /// A slot that an honest peer is in by now. This node is behind if that is beyond its live slots.
@@ -133,6 +135,13 @@ impl View {
 /// True if a peer that is likely to be in `slot` has yet to reach this node's live slots. The guess may be one too low.
 fn is_before_live(members: &Membership, slot: Slot) -> bool {
     slot.saturating_add(1) < *members.live_slots().start()
+}
+
+/// True if a peer has named `slot` when the chain had told this node `own`, which is a jump beyond it, and the node is still that far.
+fn is_a_jump_behind(members: &Membership, slot: Slot, own: Slot) -> bool {
+    let calendar = members.calendar();
+    !members.follows_clock()
+        && slot < calendar.before(own.min(members.slot()), calendar.retained() / 4)
 }
 
 #[derive(Clone, Debug)]
@@ -276,7 +285,7 @@ impl Monitor {
             slot: cx.members.slot(),
             is_caught_up: view.is_caught_up(cx.members) && !view.has_left,
             lacks_headers: !local.knows_headers
-                || view.is_partitioned
+                || cx.may_miss_blocks()
                 || view.unknown_set_from.is_some_and(|first| first <= cx.members.slot()),
             proven: view.proven,
             aged: view.aged,

@@ -46,14 +46,28 @@ impl Tally<'_> {
         by_stake.into_iter().chain(by_links.map(|it| it.0)).fold(lasting, Slot::max)
     }
 
-    /// True if this node's clock is beyond the live slots of an honest validator, and of most that are linked.
+    /// True if this node's clock is beyond its peers' live slots.
     pub(super) fn is_clock_ahead(&self) -> bool {
+        self.members.follows_clock()
+            && self.are_peers_behind(|&(_, slot)| super::is_before_live(self.members, slot))
+    }
+
+    /// True if this node was a jump beyond its peers when they last answered, and they can certify a block without it.
+    pub(super) fn is_told_ahead(&self) -> bool {
+        let is_behind = |(peer, _): &(PeerId, Slot)| {
+            let answer = self.records[peer].answer;
+            answer
+                .is_some_and(|it| super::is_a_jump_behind(self.members, it.state.slot, it.own_slot))
+        };
+        !self.members.follows_clock()
+            && !quorum::is_own(self.members)
+            && self.are_peers_behind(is_behind)
+    }
+
+    /// True if an honest validator passes a test, and most that are linked do.
+    fn are_peers_behind(&self, is_behind: impl Fn(&(PeerId, Slot)) -> bool) -> bool {
         let (members, epoch) = (self.members, self.members.current_epoch());
-        if !members.follows_clock() {
-            return false;
-        }
-        let (behind, level): (Vec<_>, Vec<_>) =
-            self.linked_slots().partition(|&(_, slot)| super::is_before_live(members, slot));
+        let (behind, level): (Vec<_>, Vec<_>) = self.linked_slots().partition(is_behind);
         let weight = |peers: &[(PeerId, Slot)]| Weight::of(epoch, peers.iter().map(|it| it.0));
         let (against, others) = (weight(&behind), members.count_others(epoch));
         if quorum::is_large(epoch) {
@@ -62,6 +76,12 @@ impl Tally<'_> {
         // This node's own stake says nothing of whether its clock is right.
         let are_most_others = against.without(epoch, members.me()).is_supermajority()
             && Weight::by_count(behind.len(), others).is_supermajority();
-        are_most_others || (against.includes_honest() && against.exceeds(weight(&level)))
+        // Behind NAT or outside the set, all links together may hold under a third.
+        let are_most_links = (members.is_out_of_reach() || members.is_outside())
+            && against.is_most_of(Weight::of(epoch, self.live_peers()))
+            && Weight::by_count(behind.len(), self.live_peers().count()).is_majority();
+        are_most_others
+            || are_most_links
+            || (against.includes_honest() && against.exceeds(weight(&level)))
     }
 }

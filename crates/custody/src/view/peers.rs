@@ -281,6 +281,7 @@ impl Peers {
         } else if is_behind
             || members.slot() > cx.view.supported.saturating_add(near)
             || !cx.view.is_supported
+            || cx.view.is_ahead
             || local.awaits_poll.is_some()
         {
             self.poll_soon(HURRIED_POLLS);

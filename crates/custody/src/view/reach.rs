@@ -63,8 +63,18 @@ impl Reach {
 }
 
 impl Env<'_> {
+    /// True if a block could be certified without this node hearing of it. None can if the node is a quorum by itself.
+    pub fn may_miss_blocks(&self) -> bool {
+        self.view.is_partitioned && (self.is_follower() || !quorum::is_own(self.members))
+    }
+
     /// True if this node, the peers that it has heard, and those that they reach in a large set, hold two thirds of the stake.
     pub fn reaches_quorum(&self, epoch: &Epoch, is_heard: impl Fn(PeerId) -> bool) -> bool {
+        self.reached(epoch, |peer| Some(peer) == self.members.me() || is_heard(peer)).is_quorum()
+    }
+
+    /// The stake of the validators that pass a test, and of those that they reach in a large set.
+    pub fn reached(&self, epoch: &Epoch, is_heard: impl Fn(PeerId) -> bool) -> Weight {
         let mut by_lane = BTreeMap::<_, Vec<_>>::new();
         let mut heard = Vec::new();
         let lists =
@@ -86,9 +96,7 @@ impl Env<'_> {
             2 * ayes >= all.max(1)
                 || (all < 2 && heard.iter().filter(|it| it.contains(peer.0)).nth(1).is_some())
         };
-        let is_reached =
-            |&it: &PeerId| Some(it) == self.members.me() || is_heard(it) || is_named(it);
-        Weight::of(epoch, quorum::validators(epoch).filter(is_reached)).is_quorum()
+        Weight::of(epoch, quorum::validators(epoch).filter(|&it| is_heard(it) || is_named(it)))
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use swell_types::seam::Report;
 use swell_types::wire::Control;
 use swell_types::wire::lookup::{Lookup, MAX_PATH, Setup, Summary};
-use swell_types::{Calendar, PeerId, PublicKey, Slot, Time};
+use swell_types::{Membership, PeerId, PublicKey, Slot, Time};
 
 use super::{Local, POLL_GAP, Poll, Testimony, setup};
 use crate::cx::Cx;
@@ -21,6 +21,8 @@ struct Upstream {
     setup: Option<Setup>,
     summary: Option<Summary>,
     heard_at: Time,
+    /// This node's own slot at `heard_at`.
+    own_slot: Slot,
     /// True if its last summary came through this node, so that it has nothing of its own to say.
     is_loop: bool,
     proven: Slot,
@@ -67,7 +69,7 @@ impl Upstreams {
             }
             Report::Message(peer, ref message) => {
                 if let Control::Lookup { message } = &**message {
-                    self.on_message(cx.now, cx.members.calendar(), peer, message);
+                    self.on_message(cx.now, cx.members, peer, message);
                 }
             }
             _ => {}
@@ -85,7 +87,7 @@ impl Upstreams {
         }
     }
 
-    fn on_message(&mut self, now: Time, calendar: Calendar, peer: PeerId, message: &Lookup) {
+    fn on_message(&mut self, now: Time, members: &Membership, peer: PeerId, message: &Lookup) {
         let Some(upstream) = self.upstreams.get_mut(peer.index()) else { return };
         match message {
             Lookup::Setup { setup } => upstream.setup = Some(setup.clone()),
@@ -106,12 +108,13 @@ impl Upstreams {
                         claimed: summary.slot,
                     })
                 });
-                if summary.lead > *calendar.live(summary.slot).end() {
+                if summary.lead > *members.calendar().live(summary.slot).end() {
                     // An upstream does not say for how long the validator that leads had been silent.
                     let silence = Time::ZERO..Time::NEVER;
                     self.testimony = Some(Testimony { silence, reached: summary.lead });
                 }
                 (upstream.poll, upstream.heard_at) = (poll.or(upstream.poll), now);
+                upstream.own_slot = members.slot();
                 (upstream.summary, upstream.proven) = (Some(summary.clone()), summary.proven);
             }
             _ => {}
@@ -146,6 +149,9 @@ impl Upstreams {
         if let Some(least) = heard.iter().map(|it| it.1.slot).min() {
             (new.latest, new.least) = (least, Some(least));
             new.is_supported = heard.iter().any(supports);
+            new.is_ahead = heard.iter().all(|&(at, it, _)| {
+                super::is_a_jump_behind(cx.members, it.slot, self.upstreams[at].own_slot)
+            });
             new.aged = heard.iter().map(|it| it.1.aged).min().unwrap_or(0);
         } else if self.upstreams.iter().any(|it| it.is_loop && it.setup.is_some()) {
             new.is_supported = false;

@@ -5,7 +5,7 @@ mod letter;
 use swell_codec::{Commitment, Root};
 
 pub use self::letter::{Body, Letter};
-use super::{Control, List, wire_enum, wire_struct};
+use super::{Control, Field, List, wire_enum, wire_struct};
 use crate::{BlockId, ChainId, Header, PinRecord, PublicKey, Signature, Slot, Term};
 
 /// The most ranges in one comparison.
@@ -14,6 +14,8 @@ pub const MAX_RANGES: usize = 32;
 pub const MAX_PAGES: u8 = 4;
 /// The most headers on one page, which then fits one packet.
 pub const HEADERS_PER_PAGE: usize = 7;
+/// The most headers on a page that is signed for a relay.
+pub const HEADERS_PER_RELAYED_PAGE: usize = 5;
 /// The most pin records, offers or confirmed roots in one message.
 pub const ROOTS_PER_MESSAGE: usize = 14;
 /// The most roots that one `Locate` asks about.
@@ -65,17 +67,137 @@ wire_enum! {
         3 => Unread,
         /// Nothing for now, but the sender is still giving the asker the records of its pins.
         4 => Soon,
-        /// Nothing: the list has ended, but the sender may itself lack blocks that a quorum has.
-        5 => Unsure,
-        /// Nothing: the list has ended, but the sender may lack blocks of an earlier validator set.
-        6 => Recent,
+        /// Nothing: the list has ended, and covers only so much.
+        5 => Limited { coverage: Coverage },
     }
 }
 
 impl Sequel {
-    /// True if the sender has given its whole list.
-    pub fn is_end(self) -> bool {
-        matches!(self, Self::End | Self::Unsure | Self::Recent)
+    /// What the list covers, if the sender has given all of it.
+    pub fn coverage(self) -> Option<Coverage> {
+        match self {
+            Self::End => Some(Coverage::FULL),
+            Self::Limited { coverage } => Some(coverage),
+            _ => None,
+        }
+    }
+}
+
+wire_struct! {
+    /// Consecutive slots.
+    #[derive(Copy, Default)]
+    pub struct Slots {
+        /// The first.
+        pub start: Slot,
+        /// The one after the last.
+        pub end: Slot,
+    }
+}
+
+impl Slots {
+    /// No slot.
+    pub const NONE: Self = Self { start: 0, end: 0 };
+    /// Every slot.
+    pub const ALL: Self = Self::onwards(0);
+
+    /// This slot and all later ones.
+    pub const fn onwards(start: Slot) -> Self {
+        Self { start, end: Slot::MAX }
+    }
+
+    /// One slot.
+    pub fn only(slot: Slot) -> Self {
+        Self { start: slot, end: slot.saturating_add(1) }
+    }
+
+    /// True if there is no slot.
+    pub fn is_empty(self) -> bool {
+        self.start >= self.end
+    }
+
+    /// True if `slot` is among these.
+    pub fn contains(self, slot: Slot) -> bool {
+        (self.start..self.end).contains(&slot)
+    }
+
+    /// True if the two have a slot in common.
+    pub fn meets(self, other: Self) -> bool {
+        self.start.max(other.start) < self.end.min(other.end)
+    }
+
+    /// The slots of both, and those between them.
+    pub fn join(self, other: Self) -> Self {
+        match (self.is_empty(), other.is_empty()) {
+            (_, true) => self,
+            (true, _) => other,
+            _ => Self { start: self.start.min(other.start), end: self.end.max(other.end) },
+        }
+    }
+}
+
+wire_struct! {
+    /// What may be concluded if a list of blocks lacks a header.
+    #[derive(Copy)]
+    pub struct Coverage {
+        /// The slots for which the sender has not heard a quorum.
+        pub unheard: Slots,
+        /// The slots that may have a certified block which the list lacks.
+        pub unproven: Slots,
+        /// The sender's slot, if a validator set is about to end or has just ended. Otherwise the last of all.
+        pub slot: Slot,
+        /// The slot in which the sender began with an empty disk, while it may lack what its key had signed for.
+        pub emptied_in: Option<Slot>,
+        /// Earlier slots were deleted under a shorter retention.
+        pub deleted_before: Slot,
+        /// True if the sender hears of new blocks only from lists.
+        pub is_outside: bool,
+    }
+}
+
+impl Coverage {
+    /// That of a list which has every certified block.
+    pub const FULL: Self = Self {
+        unheard: Slots::NONE,
+        unproven: Slots::NONE,
+        slot: Slot::MAX,
+        emptied_in: None,
+        deleted_before: 0,
+        is_outside: false,
+    };
+}
+
+wire_struct! {
+    /// The two ends of a comparison that passes through a relay.
+    #[derive(Copy)]
+    pub struct Route {
+        /// The validator that asks.
+        pub asker: PublicKey,
+        /// The validator whose list of blocks is read.
+        pub lister: PublicKey,
+        /// As in `Compare`.
+        pub id: u32,
+    }
+}
+
+wire_struct! {
+    /// The one page that answers a relayed comparison.
+    pub struct RelayedPage {
+        /// That of the question.
+        pub route: Route,
+        /// The headers.
+        pub items: Items,
+        /// What follows.
+        pub sequel: Sequel,
+    }
+}
+
+impl RelayedPage {
+    /// The bytes that the lister signs. They include the question, since other ranges would hide headers.
+    pub fn signed_bytes(&self, chain: &ChainId, ranges: &Ranges) -> Vec<u8> {
+        let mut bytes = [&b"swell page"[..], &chain.0].concat();
+        ranges.write(&mut super::primitives::Into(&mut bytes));
+        self.write(&mut super::primitives::Into(&mut bytes));
+        bytes
     }
 }
 
@@ -104,6 +226,10 @@ wire_enum! {
         8 => Locate { id: u32, prefixes: List<[u8; 8], PREFIXES_PER_MESSAGE> },
         /// The answer to `Locate`: the positions of those roots in the question.
         9 => Located { id: u32, positions: List<u8, PREFIXES_PER_MESSAGE> },
+        /// A `Compare` for a validator that cannot be dialled. The relay forwards it unchanged.
+        10 => CompareVia { route: Box<Route>, ranges: Ranges },
+        /// The answer to `CompareVia`, which the lister has signed. The relay forwards it unchanged.
+        11 => PageVia { page: Box<RelayedPage>, signature: Signature },
         /// A signed letter of a drain. A receiver that it is not for passes it on.
         20 => Relayed { letter: Box<Letter>, signature: Signature },
     }
@@ -136,6 +262,7 @@ impl Repair {
     pub fn price(&self) -> usize {
         match self {
             Self::Compare { pages, .. } => usize::from(*pages).clamp(1, MAX_PAGES.into()),
+            Self::CompareVia { .. } => 2,
             Self::Offer { .. } | Self::Locate { .. } => 4,
             Self::Relayed { letter, .. } => match &letter.body {
                 Body::Offer { blocks } if !blocks.0.is_empty() => 4,

@@ -62,7 +62,19 @@ fn repairs(header: Header) -> Vec<(&'static str, Control)> {
     let ranges = Ranges { after: Some(header.id()), digests: List(vec![(4, [3; 8])]) };
     let items = Items::Blocks { headers: List(vec![(header, 9000)]), sets: List(vec![3]) };
     let term = Term { slot: Some(300), left_ms: 9000 };
+    let coverage = Coverage {
+        unheard: Slots::onwards(300),
+        unproven: Slots { start: 7, end: 9 },
+        slot: 301,
+        emptied_in: Some(8),
+        deleted_before: 2,
+        is_outside: true,
+    };
+    let route = Route { asker: header.proposer, lister: header.proposer, id: 5 };
+    let page = RelayedPage { route, items: items.clone(), sequel: Sequel::Limited { coverage } };
     named(vec![
+        ("Repair::CompareVia", Repair::CompareVia { route: route.into(), ranges: ranges.clone() }),
+        ("Repair::PageVia", Repair::PageVia { page: page.into(), signature }),
         ("Repair::Compare", Repair::Compare { id: 5, topic: Topic::Blocks, ranges, pages: 2 }),
         ("Repair::Page", Repair::Page { id: 5, number: 1, items, sequel: Sequel::End }),
         ("Repair::Pins", Repair::Pins { session: 5, after: 1, upto: 2, records: List(vec![]) }),

@@ -32,7 +32,7 @@ impl Keeper {
         let is_untold = is_caught_up && super::is_slot_guessed(cx);
         let reached = if is_untold { slot.max(self.expiry.reached) } else { slot };
         // A longer retention alone brings no deleted block back. A chain that replays sees no slot expire early.
-        let deleted = Some(self.expiry.deleted_before)
+        let deleted = Some(self.deleted_before())
             .filter(|&it| !is_owed && it <= calendar.before(reached, RETAINED_SLOTS));
         calendar.oldest_for_clients(slot).max(deleted.unwrap_or(0))
     }

@@ -1,9 +1,9 @@
 //! The one rule for whether this node has every header that its peers have.
 //!
 //! A *gap* is a time in which a header can have passed the node by: before its start, and in a pause, a partition or
-//! a leap of its slot. A *check* reads the lists of a quorum, each begun after the check itself. The node knows the
-//! headers once a check that began after its last gap has ended. Readiness, a root's latest header, a slot's list
-//! and a stream's end all wait for that.
+//! a leap of its slot. A *check* reads the lists of a quorum, each begun after the check itself. Readiness waits for a
+//! check that began after the last gap. A root's latest header, a slot's list and a stream's end also wait until
+//! their slots are no longer [in doubt](super::doubts).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,9 +11,10 @@ use std::time::Duration;
 use rand::seq::IteratorRandom;
 use swell_types::quorum::{self, Weight};
 use swell_types::seam::Command;
-use swell_types::wire::repair::Sequel;
-use swell_types::{Epoch, PeerId, Slot, Time};
+use swell_types::wire::repair::{Coverage, Sequel, Slots};
+use swell_types::{PeerId, Slot, Time};
 
+use super::doubts::{Doubts, Proof, closing_slot, sets};
 use super::{DIAL_PATIENCE_AFTER_LOSS, LIST_PATIENCE, PAUSE, Repairing, Round};
 use crate::cx::{Cx, Env, LINGER};
 use crate::keeper::Keeper;
@@ -40,9 +41,10 @@ pub struct Knowledge {
     stall_at: Time,
     outage_at: Time,
     partitioned_since: Option<Time>,
-    /// The first slot of each retained set. A set is *lost* since some time if this node was cut off when it ended, or was
-    /// never in touch with it. A quorum of the next set may have lost it too.
-    sets: BTreeMap<Slot, Option<Time>>,
+    was_ahead: bool,
+    pub doubts: Doubts,
+    /// Honest peers have deleted earlier slots under a shorter retention.
+    deleted_before: Slot,
     running: Option<Check>,
     ended: Option<Check>,
     passes_in_tick: usize,
@@ -53,20 +55,39 @@ pub struct Knowledge {
 }
 
 impl Knowledge {
+    pub fn new(has_run: bool) -> Self {
+        Self { doubts: Doubts::new(has_run), ..Self::default() }
+    }
+
     /// Nothing that was read before now counts, not even for readiness.
-    pub fn on_outage(&mut self, now: Time) {
-        (self.gap_at, self.outage_at, self.running, self.ended) = (now, now, None, None);
+    pub fn on_outage(&mut self, cx: &Env) {
+        (self.outage_at, self.running, self.ended) = (cx.now, None, None);
+        self.on_leap(cx);
     }
 
-    pub fn on_leap(&mut self, now: Time) {
-        self.gap_at = now;
+    pub fn on_leap(&mut self, cx: &Env) {
+        self.gap_at = cx.now;
+        self.doubts.on_gap(cx.now, cx.members.slot());
     }
 
-    pub fn on_tick(&mut self, now: Time, elapsed: Duration) {
+    pub fn on_tick(&mut self, cx: &Env, elapsed: Duration) {
         self.passes_in_tick = 0;
         if elapsed >= STALL {
-            (self.gap_at, self.stall_at) = (now, now);
+            self.stall_at = cx.now;
+            self.on_leap(cx);
         }
+    }
+
+    /// How many more passes may begin before the next tick.
+    fn room(&self, cx: &Env) -> usize {
+        PASSES_PER_TICK[usize::from(cx.links.is_capped)].saturating_sub(self.passes_in_tick)
+    }
+
+    /// Counts one more pass if there is room for it, and says whether there was.
+    pub fn take_pass(&mut self, cx: &Env) -> bool {
+        let has_room = self.room(cx) > 0;
+        self.passes_in_tick += usize::from(has_room);
+        has_room
     }
 
     pub fn on_link_down(&mut self, peer: PeerId) {
@@ -82,18 +103,13 @@ impl Knowledge {
         self.ended.is_some_and(|check| check.since >= at)
     }
 
-    fn lost_at(&self, cx: &Env, set: &Epoch) -> Option<Time> {
-        let at_first = || set.find(&cx.members.key()).is_none().then_some(Time::ZERO);
-        self.sets.get(&set.first_slot()).copied().unwrap_or_else(at_first)
-    }
-
     fn begin_check(&mut self, cx: &Env) {
         self.running.get_or_insert(Check { since: cx.now, first_open: first_open(cx) });
     }
 }
 
 /// The first slot for which a peer may still sign. It may be a leeway behind this node, and sign almost a leeway late.
-fn first_open(cx: &Env) -> Slot {
+pub fn first_open(cx: &Env) -> Slot {
     let calendar = cx.members.calendar();
     calendar.before(cx.members.slot(), 2 * calendar.leeway - 1)
 }
@@ -109,15 +125,19 @@ impl Repairing {
     pub fn has_lists(&self, cx: &Env, since: Time) -> bool {
         let (epoch, read) = (cx.quorum.epoch(), self.blocks.completed());
         let is_read = |peer| read.get(&peer).is_some_and(|&at| at >= since);
-        let Some(&first_at) = read.values().filter(|&&at| at >= since).min() else {
+        if !read.values().any(|&at| at >= since) {
+            // No certificate lacks the signature of a node that is a quorum by itself.
+            let is_quorum = self.has_been_complete && quorum::is_own(cx.members);
             return !cx.is_follower()
-                && cx.quorum.candidates().is_empty()
-                && cx.live_peers().next().is_none();
-        };
+                && match cx.live_peers().next() {
+                    None => is_quorum || cx.quorum.candidates().is_empty(),
+                    Some(_) => is_quorum && cx.now - since >= LIST_PATIENCE,
+                };
+        }
         if cx.is_follower() {
             // One honest upstream is enough, so one that never ends its list must not hold up the follower.
-            let first_at = self.first_list_at.filter(|&at| at >= since).unwrap_or(first_at);
-            return cx.live_peers().all(is_read) || cx.now - first_at >= LIST_PATIENCE;
+            return cx.live_peers().all(is_read)
+                || self.first_sure_list(since).is_some_and(|at| cx.now - at >= LIST_PATIENCE);
         }
         let members = cx.live_peers().filter(|&peer| epoch.validator(peer).is_some());
         let sure = members.clone().filter(|&it| is_read(it) && self.blocks.is_sure(it)).count();
@@ -132,16 +152,24 @@ impl Repairing {
         Weight::of(cx.quorum.epoch(), sure).includes_honest()
     }
 
-    /// True if the set of slot `from`, or a later one, is lost. A node that relies on its links takes their word for that.
-    fn has_lost_set(&self, cx: &Env, from: Slot) -> bool {
-        let first = cx.members.epoch_of(from).map_or(0, |set| set.first_slot());
-        let past = first..cx.members.current_epoch().first_slot();
-        let mut sets = cx.members.epochs().iter().filter(|it| past.contains(&it.first_slot()));
-        if cx.is_follower() || relies_on_links(cx) {
-            return sets.next().is_some()
-                && !self.blocks.ended_with(Sequel::End).any(|it| cx.is_live(it));
+    /// When the first list since this time was begun that rests on a quorum's.
+    fn first_sure_list(&self, since: Time) -> Option<Time> {
+        let sure = self.blocks.completed().iter().filter(|it| self.blocks.is_sure(*it.0));
+        sure.map(|it| *it.1).chain(self.first_list_at).filter(|&at| at >= since).min()
+    }
+
+    /// True if this node hears of new blocks only from lists. It is outside the set, or so is each upstream that it can go by.
+    fn is_outside(&self, cx: &Env) -> bool {
+        if !cx.is_follower() {
+            return cx.members.is_outside();
         }
-        sets.any(|set| self.knowledge.lost_at(cx, set).is_some())
+        let is_outside = |peer: PeerId| {
+            let number = cx.config.upstreams.get(peer.index()).and_then(|key| cx.members.find(key));
+            number.is_some_and(|it| cx.members.current_epoch().validator(it).is_none())
+                || self.blocks.coverage(peer, Time::ZERO).is_some_and(|list| list.is_outside)
+        };
+        cx.live_peers().any(is_outside)
+            && cx.live_peers().all(|peer| is_outside(peer) || !self.blocks.is_sure(peer))
     }
 
     /// True if readiness waits for the blocks that this peer is listing.
@@ -178,15 +206,16 @@ impl Keeper {
         (is_alone && state.live_links == 0)
             || (state.round == Round::Complete
                 && state.knowledge.has_checked_since(state.knowledge.stall_at)
-                && !cx.view.is_partitioned
+                && !cx.may_miss_blocks()
                 && cx.now - state.ticked_at < STALL)
     }
 
-    /// True if this node has the headers that a quorum has, of slot `from` and later.
-    pub(crate) fn knows_headers(&self, cx: &Env, from: Slot) -> bool {
+    /// True if this node knows the headers of these slots well enough for such an answer.
+    pub(crate) fn knows_headers(&self, cx: &Env, proof: Proof, slots: Slots) -> bool {
         let state = &self.repairing;
         self.is_in_touch(cx)
-            && !state.has_lost_set(cx, from)
+            && !state.knowledge.doubts.touch(proof, slots)
+            && !(proof == Proof::Denial && cx.view.is_ahead)
             && (state.knowledge.has_checked_since(state.knowledge.gap_at)
                 || state.has_lists(cx, Time::NEVER))
     }
@@ -203,25 +232,27 @@ impl Keeper {
     /// A client waits to hear that a slot has no further block.
     pub(crate) fn close(&mut self, cx: &mut Cx, slot: Slot, passed_at: Option<Time>) {
         let may_close = slot < first_open(cx) || passed_at.is_some();
-        if (may_close && !self.is_closed(cx, slot, passed_at))
-            || (cx.members.live_slots().contains(&slot) && self.doubts_slot(cx, slot, false))
-        {
-            self.check(cx);
+        let is_closed = self.is_closed(cx, slot, passed_at);
+        if self.doubts_slot(cx, slot, is_closed) {
+            self.repairing.reading.dispute(cx.now, slot);
+        } else if is_closed || !may_close {
+            return;
         }
+        if may_close && !is_closed {
+            self.repairing.knowledge.begin_check(cx);
+        }
+        self.run_check(cx);
     }
 
-    /// True if this node must check again for a client that has asked at this time. Outside the set, or behind a
-    /// validator that is, it hears of blocks only from lists.
+    /// True if this node must check again for a client that has asked at this time.
     pub(crate) fn needs_check(&self, cx: &Env, asked_at: Time) -> bool {
-        let (upstreams, set) = (&cx.config.upstreams, cx.members.current_epoch());
-        let is_outside = match cx.is_follower() {
-            true => {
-                upstreams.iter().all(|key| set.find(key).is_none())
-                    && upstreams.iter().any(|key| cx.members.find(key).is_some())
-            }
-            false => cx.members.is_outside(),
-        };
-        is_outside && self.is_in_touch(cx) && !self.repairing.knowledge.has_checked_since(asked_at)
+        let state = &self.repairing;
+        state.is_outside(cx) && self.is_in_touch(cx) && !state.knowledge.has_checked_since(asked_at)
+    }
+
+    /// Earlier slots have been deleted, here or at honest peers, perhaps under a shorter retention.
+    pub(in crate::keeper) fn deleted_before(&self) -> Slot {
+        self.expiry.deleted_before.max(self.repairing.knowledge.deleted_before)
     }
 
     /// Begins a check, unless one is running.
@@ -232,42 +263,72 @@ impl Keeper {
 
     /// What to tell a peer that has had all of this node's list of blocks.
     pub(in crate::keeper) fn end_of_list(&mut self, cx: &mut Cx, peer: PeerId) -> Sequel {
-        let end = if self.repairing.has_lost_set(cx, 0) { Sequel::Recent } else { Sequel::End };
-        if !links::is_follower(peer) {
-            let is_sure =
-                self.is_in_touch(cx) && !self.may_lack_blocks() && !cx.members.is_outside();
-            return if is_sure { end } else { Sequel::Unsure };
-        }
-        if self.may_lack_blocks() {
+        let is_for_follower = links::is_follower(peer);
+        if is_for_follower && self.may_lack_blocks() {
             // A follower may have no other list to go by.
             return Sequel::Unread;
         }
-        if cx.members.is_outside() && !cx.is_follower() && self.is_in_touch(cx) {
-            // Outside the set, this node hears of blocks only from lists.
-            let knowledge = &mut self.repairing.knowledge;
-            let since = *knowledge.followers.entry(peer).or_insert(cx.now);
-            if !knowledge.has_checked_since(since) {
+        if is_for_follower {
+            let since = *self.repairing.knowledge.followers.entry(peer).or_insert(cx.now);
+            if self.needs_check(cx, since) {
                 self.check(cx);
                 return Sequel::Soon;
             }
+            self.repairing.knowledge.followers.remove(&peer);
         }
-        self.repairing.knowledge.followers.remove(&peer);
-        end
+        match self.coverage(cx, is_for_follower) {
+            Coverage::FULL => Sequel::End,
+            coverage => Sequel::Limited { coverage },
+        }
+    }
+
+    fn coverage(&self, cx: &Env, is_for_follower: bool) -> Coverage {
+        let (members, doubts) = (cx.members, &self.repairing.knowledge.doubts);
+        let is_sound = self.is_in_touch(cx) && !self.may_lack_blocks();
+        let [mut unheard, mut unproven] = [Proof::Latest, Proof::Denial]
+            .map(|proof| if is_sound { doubts.extent(proof) } else { Slots::ALL });
+        if cx.view.is_ahead {
+            unproven = Slots::ALL;
+        }
+        if !is_for_follower {
+            // A validator is shown only the blocks of which this node has chunks.
+            let foreign = sets(cx).filter(|(set, _)| set.find(&members.key()).is_none());
+            unproven = foreign.fold(unproven, |all, (_, slots)| all.join(slots));
+            if members.is_outside() {
+                unheard = unheard.join(Slots::onwards(members.current_epoch().first_slot()));
+            }
+        }
+        let last_set = members.epochs().last().filter(|_| members.epochs().len() > 1);
+        let is_changing =
+            last_set.is_some_and(|set| members.slot() < set.first_slot().max(closing_slot(cx)));
+        // Validators repeat nothing that they have from each other.
+        let deleted =
+            if is_for_follower { self.deleted_before() } else { self.expiry.deleted_before };
+        Coverage {
+            unheard,
+            unproven,
+            slot: if is_changing { members.slot() } else { Slot::MAX },
+            emptied_in: doubts.emptied_in().filter(|_| !is_for_follower),
+            deleted_before: if deleted > members.oldest_slot() { deleted } else { 0 },
+            is_outside: self.repairing.is_outside(cx),
+        }
     }
 
     /// Notes the start or the end of a partition. It must follow every change of the view.
     pub(crate) fn follow_partition(&mut self, cx: &mut Cx) {
         let state = &mut self.repairing;
+        if std::mem::replace(&mut state.knowledge.was_ahead, cx.view.is_ahead) && !cx.view.is_ahead
+        {
+            state.knowledge.on_leap(cx);
+        }
         match (state.knowledge.partitioned_since, cx.view.is_partitioned) {
             (None, true) => {
                 state.knowledge.partitioned_since = Some(cx.now);
-                let current = state.knowledge.sets.entry(cx.members.current_epoch().first_slot());
-                current.and_modify(|lost_at| *lost_at = Some(cx.now));
-                state.knowledge.on_outage(cx.now);
+                state.knowledge.on_outage(cx);
             }
             (Some(since), false) => {
                 state.knowledge.partitioned_since = None;
-                state.knowledge.on_outage(cx.now);
+                state.knowledge.on_outage(cx);
                 let brief = if state.round == Round::Listing { LINKING_TIME } else { PAUSE };
                 if cx.now - since >= brief {
                     self.begin_round(cx);
@@ -281,6 +342,7 @@ impl Keeper {
     /// Ends the check if it has its lists. Begins one if there has been a gap, and asks the links that it lacks.
     pub(in crate::keeper) fn run_check(&mut self, cx: &mut Cx) {
         let state = &mut self.repairing;
+        state.knowledge.doubts.follow_sets(cx);
         // A check that ends may have begun before the last gap, and the next may need no list.
         for _ in 0..2 {
             if !state.knowledge.has_checked_since(state.knowledge.gap_at) {
@@ -294,43 +356,37 @@ impl Keeper {
             }
         }
         if let Some(Check { since, .. }) = state.knowledge.running.filter(|_| !state.is_behind) {
-            let fresh = state.blocks.completed().values().copied().chain(state.first_list_at);
-            state.first_list_at = fresh.filter(|&at| at >= since).min();
+            state.first_list_at = state.first_sure_list(since);
             let is_due = |&peer: &PeerId| {
                 let is_unsure = relies_on_links(&cx.env) && !state.blocks.is_sure(peer);
                 let is_stale =
                     |&at: &Time| at < since || (is_unsure && cx.env.now - at >= STALL / 2);
-                state.blocks.progress(peer).is_none()
+                !state.blocks.is_running(peer)
                     && state.blocks.completed().get(&peer).is_none_or(is_stale)
             };
-            let most = PASSES_PER_TICK[usize::from(cx.links.is_capped)];
-            let room = most.saturating_sub(state.knowledge.passes_in_tick);
+            let room = state.knowledge.room(cx);
             for peer in cx.live_peers().filter(is_due).choose_multiple(cx.rng, room) {
                 state.blocks.begin(cx.now, peer, None);
                 state.knowledge.passes_in_tick += 1;
             }
         }
+        if state.knowledge.has_checked() && !cx.may_miss_blocks() && !state.is_behind {
+            self.follow_deletions(cx);
+            self.settle_doubts(cx);
+            self.read_for_doubts(cx);
+        }
         self.ask_for_lists(cx);
-        self.review_lost_set(cx);
     }
 
-    /// A lost set's headers are known again once its own quorum has been read, or peers that have not lost it.
-    fn review_lost_set(&mut self, cx: &Cx) {
-        if cx.view.is_partitioned || !self.repairing.knowledge.has_checked() {
-            return;
-        }
-        let (state, current) = (&mut self.repairing, cx.members.current_epoch());
-        let begun = cx.members.epochs().iter().filter(|it| it.first_slot() <= current.first_slot());
-        let lost_at = |set: &Epoch| {
-            let since = state.knowledge.lost_at(cx, set)?;
-            let is_read = |peer| state.blocks.completed().get(&peer) >= Some(&since);
-            let whole = state.blocks.ended_with(Sequel::End).filter(|&peer| is_read(peer));
-            let is_found = set.first_slot() == current.first_slot()
-                || cx.quorum.includes_honest(&whole.map(|peer| peer.0).collect())
-                || cx.reaches_quorum(set, is_read);
-            (!is_found).then_some(since)
+    /// A list says nothing of the slots that its sender has deleted, though a longer retention may have them again.
+    fn follow_deletions(&mut self, cx: &Env) {
+        let Repairing { blocks, knowledge, .. } = &mut self.repairing;
+        let deleted = blocks.since(Time::ZERO).map(|(peer, list)| (peer, list.deleted_before));
+        let honest = match cx.is_follower() {
+            true => deleted.map(|it| it.1).min(),
+            false => quorum::honest_max(cx.quorum.epoch(), deleted.filter(|it| it.1 > 0)),
         };
-        state.knowledge.sets = begun.map(|set| (set.first_slot(), lost_at(set))).collect();
+        knowledge.deleted_before = honest.unwrap_or(0);
     }
 
     /// Dials one more validator at each tick, once the links have long failed to end a check.

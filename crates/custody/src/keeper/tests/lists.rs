@@ -1,5 +1,7 @@
 //! What a node may conclude from its peers' lists.
 
+mod doubts;
+
 use std::ops::Range;
 use std::time::Duration;
 

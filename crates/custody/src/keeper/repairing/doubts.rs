@@ -1,0 +1,304 @@
+//! The slots in which this node may lack a header, and the one rule by which lists settle that.
+//!
+//! Each gap puts some slots in doubt. So does the end of a validator set, since a quorum of the next one can be cut off
+//! from it and never notice. Only lists that were begun after the doubt count, and each says what it
+//! [covers](Coverage). They *vouch* for a slot if they come from
+//!
+//! - a quorum of that slot's set, which includes a signer of each of its certificates, or
+//! - over a third of the stake, if each of those peers has no doubt of the slot itself.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use swell_types::quorum::{self, Weight};
+use swell_types::wire::repair::{Coverage, Slots};
+use swell_types::{Epoch, IndexSet, PeerId, Slot, Time};
+
+use super::knowledge::first_open;
+use crate::cx::Env;
+use crate::keeper::Keeper;
+use crate::keeper::expiry::is_slot_guessed;
+
+/// A node notices within this time that it has been cut off.
+const NOTICE_TIME: Duration = Duration::from_secs(5);
+/// With more doubts of one kind than this, the oldest two are merged.
+const MAX_DOUBTS: usize = 6;
+
+/// What an answer claims.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Proof {
+    /// A header that this node has is its root's latest. A peer's stake counts even if its disk is new, or one wiped
+    /// node beside 30% offline would withhold every header and certificate.
+    Latest,
+    /// A root has no header, or a past slot has no other block.
+    Denial,
+}
+
+impl Proof {
+    const ALL: [Self; 2] = [Self::Latest, Self::Denial];
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Doubt {
+    pub slots: Slots,
+    /// Only lists that were begun at this time or later count.
+    pub since: Time,
+    /// A peer that is in an earlier slot than this has yet to share the doubt, so it must not settle it.
+    arose_in: Slot,
+}
+
+impl Doubt {
+    pub fn new(slots: Slots, since: Time) -> Self {
+        Self { slots, since, arose_in: 0 }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Doubts {
+    /// Those of each [`Proof`], oldest first.
+    open: [Vec<Doubt>; 2],
+    /// The first open slot at the last two marks. A gap that is noticed now has begun after the older one.
+    marks: [Slot; 2],
+    marked_at: Time,
+    /// True if, at the last mark, this member's links could all have been liars.
+    had_few_links: bool,
+    /// The slot in which the last set has ended, or the later one in which its last slot has closed.
+    set_ended_in: Slot,
+    /// The slot in which this process has begun with an empty disk. It is the last of all until the node has caught up.
+    emptied_in: Option<Slot>,
+    /// True once the node has had no doubt, and every block.
+    has_recovered: bool,
+}
+
+impl Doubts {
+    pub fn new(has_run: bool) -> Self {
+        Self {
+            open: Proof::ALL.map(|_| vec![Doubt::new(Slots::ALL, Time::ZERO)]),
+            emptied_in: (!has_run).then_some(Slot::MAX),
+            ..Self::default()
+        }
+    }
+
+    fn add(&mut self, proof: Proof, doubt: Doubt) {
+        let open = &mut self.open[proof as usize];
+        open.push(doubt);
+        if open.len() > MAX_DOUBTS {
+            let oldest = open.remove(0);
+            open[0].slots = open[0].slots.join(oldest.slots);
+            open[0].arose_in = open[0].arose_in.max(oldest.arose_in);
+        }
+    }
+
+    /// Headers of slot `from` and later may have passed this node by.
+    pub fn on_gap(&mut self, now: Time, from: Slot) {
+        self.add(Proof::Latest, Doubt::new(Slots::onwards(from), now));
+        self.add(Proof::Denial, Doubt::new(Slots::onwards(from.min(self.marks[0])), now));
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Doubt> {
+        self.open.iter().flatten().copied()
+    }
+
+    pub fn touch(&self, proof: Proof, slots: Slots) -> bool {
+        self.open[proof as usize].iter().any(|doubt| doubt.slots.meets(slots))
+    }
+
+    /// The slots from the first in doubt to the last.
+    pub fn extent(&self, proof: Proof) -> Slots {
+        self.open[proof as usize].iter().fold(Slots::NONE, |all, doubt| all.join(doubt.slots))
+    }
+
+    /// The value of [`Coverage::emptied_in`].
+    pub fn emptied_in(&self) -> Option<Slot> {
+        self.emptied_in.filter(|_| !self.has_recovered)
+    }
+
+    /// Doubts the last slots of a set that has ended: at once, since it may be switched off, and again when nobody can sign for them.
+    pub fn follow_sets(&mut self, cx: &Env) {
+        let (current, first) =
+            (cx.members.current_epoch(), cx.members.current_epoch().first_slot());
+        let arose_in =
+            Some(closing_slot(cx)).filter(|&it| it <= cx.members.slot()).unwrap_or(first);
+        if std::mem::replace(&mut self.set_ended_in, arose_in) == arose_in {
+            return;
+        }
+        let slots = Slots { start: self.marks[0], end: first };
+        let differs = |set: &Epoch| {
+            set.total_stake() != current.total_stake()
+                || quorum::validators(set).any(|peer| set.stake(peer) != current.stake(peer))
+        };
+        if sets(cx).any(|(set, own)| own.meets(slots) && differs(set)) {
+            self.add(Proof::Denial, Doubt { slots, since: cx.now, arose_in });
+        }
+    }
+}
+
+/// The first slot in which nobody can sign for a slot before the current set.
+pub fn closing_slot(cx: &Env) -> Slot {
+    let (calendar, first) = (cx.members.calendar(), cx.members.current_epoch().first_slot());
+    calendar.after(first.saturating_sub(1), 2 * calendar.leeway)
+}
+
+/// The retained sets that have begun, each with its slots, newest first.
+pub fn sets<'a>(cx: &Env<'a>) -> impl Iterator<Item = (&'a Epoch, Slots)> + use<'a> {
+    let last = cx.quorum.epoch().first_slot();
+    let begun = cx.members.epochs().iter().rev().filter(move |set| set.first_slot() <= last);
+    begun.scan(Slot::MAX, |end, set| {
+        let start = set.first_slot();
+        Some((&**set, Slots { start, end: std::mem::replace(end, start) }))
+    })
+}
+
+/// True if the lists of a validator's links cannot vouch for a slot of a small current set.
+pub fn has_few_links(cx: &Env) -> bool {
+    let set = cx.quorum.epoch();
+    !cx.is_follower()
+        && !quorum::is_large(set)
+        && !Weight::of(set, cx.live_peers()).includes_honest()
+        && !cx.complete_quorum(set, cx.live_peers())
+}
+
+/// True if the disk that a validator had before it was emptied may have signed for a block of this slot.
+fn may_have_signed(cx: &Env, emptied_in: Slot, slot: Slot) -> bool {
+    slot < cx.members.calendar().after(emptied_in, cx.members.leeway())
+}
+
+impl Keeper {
+    /// True if the lists that have been read since a doubt arose have every header of one of its slots.
+    fn is_vouched_for(&self, cx: &Env, proof: Proof, doubt: Doubt, slot: Slot) -> bool {
+        let (lists, me) = (&self.repairing.blocks, cx.members.me());
+        let is_sure = |list: &Coverage| {
+            let doubted = if proof == Proof::Latest { list.unheard } else { list.unproven };
+            !doubted.contains(slot) && list.slot >= doubt.arose_in
+        };
+        let sure = || lists.since(doubt.since).filter(|it| is_sure(it.1)).map(|it| it.0);
+        if cx.is_follower() {
+            return sure().next().is_some();
+        }
+        let current = &**cx.quorum.epoch();
+        let set = sets(cx).find(|it| it.1.contains(slot)).map_or(current, |it| it.0);
+        if Weight::of(set, sure()).includes_honest()
+            || cx.quorum.includes_honest(&sure().map(|peer| peer.0).collect())
+        {
+            return true;
+        }
+        if cx.members.is_outside() && quorum::is_large(current) {
+            // Such a node links to one lane only.
+            let links = cx.live_peers().filter(|&peer| current.validator(peer).is_some());
+            if 2 * sure().count() >= links.count().max(1) {
+                return true;
+            }
+        }
+        let is_read = |peer| Some(peer) == me || lists.coverage(peer, doubt.since).is_some();
+        if quorum::validators(set).all(|peer| set.stake(peer) == 0 || is_read(peer)) {
+            return true;
+        }
+        // In a new network every disk is empty, and none has lost anything.
+        let own = self.repairing.knowledge.doubts.emptied_in();
+        let older =
+            lists.since(doubt.since).filter(|it| it.1.emptied_in.is_none() && !is_sure(it.1));
+        let has_past = own.is_none() || Weight::of(set, older.map(|it| it.0)).includes_honest();
+        let mut claims = self.ledger.in_slots(set.first_slot()..Slot::MAX);
+        let first_block = claims.find_map(|(_, lease)| Some(lease.claim.signed()?.slot));
+        let has_forgotten = |emptied_in: Slot| {
+            proof == Proof::Denial
+                && may_have_signed(cx, emptied_in, slot)
+                && (has_past || first_block.is_some_and(|first| first < emptied_in))
+        };
+        let remembers = |peer| match lists.coverage(peer, doubt.since) {
+            Some(list) => is_sure(list) || !list.emptied_in.is_some_and(has_forgotten),
+            None => Some(peer) == me && !own.is_some_and(has_forgotten),
+        };
+        cx.reached(set, remembers).is_quorum()
+    }
+
+    /// True if so many lists since this time lack a header of this slot that it can have no certificate.
+    pub(in crate::keeper) fn is_ruled_out(
+        &self,
+        cx: &Env,
+        slot: Slot,
+        since: Time,
+        vouchers: &IndexSet,
+    ) -> bool {
+        let set = cx.members.epoch_of(slot).unwrap_or(cx.quorum.epoch());
+        let lacks_it = |peer: PeerId| {
+            let list = self.repairing.blocks.coverage(peer, since);
+            list.is_some() && !vouchers.contains(peer.0)
+        };
+        if quorum::is_large(set) {
+            let lacking = cx.live_peers().filter(|&it| lacks_it(it)).count();
+            let of_links = Weight::by_count(lacking, cx.live_peers().count().max(1));
+            return cx.reaches_quorum(set, lacks_it)
+                || (cx.members.is_outside() && of_links.is_quorum());
+        }
+        // That an emptied node lacks the header says nothing, however much stake it has.
+        let emptied_in = self.repairing.knowledge.doubts.emptied_in;
+        let lacking = Weight::of(set, quorum::validators(set).filter(|&it| lacks_it(it)));
+        cx.reaches_quorum(set, lacks_it)
+            && (!emptied_in.is_some_and(|it| may_have_signed(cx, it, slot))
+                || lacking.without(set, cx.members.me()).is_majority())
+    }
+
+    /// Drops the slots that have expired or are vouched for from both ends of each doubt.
+    pub(super) fn settle_doubts(&mut self, cx: &Env) {
+        let expired_before = self.retained_from(cx, false).min(cx.view.aged);
+        let floor = expired_before.min(cx.members.slot()).max(cx.members.epochs()[0].first_slot());
+        for proof in Proof::ALL {
+            let mut open =
+                std::mem::take(&mut self.repairing.knowledge.doubts.open[proof as usize]);
+            open.retain_mut(|doubt| {
+                doubt.slots.start = doubt.slots.start.max(floor);
+                doubt.slots = self.unsettled(cx, proof, *doubt);
+                !doubt.slots.is_empty()
+            });
+            self.repairing.knowledge.doubts.open[proof as usize] = open;
+        }
+    }
+
+    fn unsettled(&self, cx: &Env, proof: Proof, doubt: Doubt) -> Slots {
+        // The answer is the same for all slots from one of these to the next.
+        let lists = || self.repairing.blocks.since(doubt.since).map(|it| it.1);
+        let doubted = lists().flat_map(|it| [it.unheard, it.unproven]);
+        let emptied = lists().filter_map(|it| it.emptied_in);
+        let emptied = emptied.chain(self.repairing.knowledge.doubts.emptied_in());
+        let cuts = (doubted.chain(sets(cx).map(|it| it.1)).chain([doubt.slots]))
+            .flat_map(|it| [it.start, it.end])
+            .chain(emptied.map(|it| cx.members.calendar().after(it, cx.members.leeway())))
+            .filter(|it| (doubt.slots.start..=doubt.slots.end).contains(it));
+        let cuts = Vec::from_iter(BTreeSet::from_iter(cuts));
+        let pieces = cuts.windows(2).map(|it| Slots { start: it[0], end: it[1] });
+        let mut open = pieces.filter(|it| !self.is_vouched_for(cx, proof, doubt, it.start));
+        open.next().unwrap_or_default().join(open.next_back().unwrap_or_default())
+    }
+
+    /// The slots since the last mark, if this member's few links may have hidden their blocks, and no lists rule that out yet.
+    pub(super) fn unwatched(&self, cx: &Env) -> Option<Doubt> {
+        let doubts = &self.repairing.knowledge.doubts;
+        let doubt = Doubt::new(Slots::onwards(cx.frontier()), doubts.marked_at);
+        let is_open = doubts.had_few_links
+            && has_few_links(cx)
+            && !self.is_vouched_for(cx, Proof::Latest, doubt, doubt.slots.start);
+        is_open.then_some(doubt)
+    }
+
+    pub(super) fn tick_doubts(&mut self, cx: &Env) {
+        let is_in_step = cx.view.is_caught_up(cx.members) && !is_slot_guessed(cx);
+        let hears_blocks = self.is_in_touch(cx)
+            && !cx.view.is_ahead
+            && (cx.is_follower() || !cx.members.is_outside());
+        let (is_unwatched, has_blocks) = (self.unwatched(cx).is_some(), !self.may_lack_blocks());
+        let doubts = &mut self.repairing.knowledge.doubts;
+        if is_in_step && doubts.emptied_in == Some(Slot::MAX) {
+            doubts.emptied_in = Some(cx.frontier().max(cx.view.reached));
+        }
+        doubts.has_recovered |= has_blocks && doubts.iter().next().is_none();
+        doubts.marks = doubts.marks.map(|mark| mark.min(first_open(cx)));
+        if is_in_step && hears_blocks && cx.now - doubts.marked_at >= NOTICE_TIME {
+            if is_unwatched {
+                doubts.on_gap(cx.now, cx.members.slot());
+            }
+            (doubts.marks, doubts.marked_at) = ([doubts.marks[1], first_open(cx)], cx.now);
+            doubts.had_few_links = has_few_links(cx);
+        }
+    }
+}

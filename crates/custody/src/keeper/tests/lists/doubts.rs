@@ -1,0 +1,301 @@
+//! Whose lists vouch for a slot. Each test shows a refusal in place of a wrong answer, and that the refusal ends.
+
+use swell_types::{Roster, Schedule, Slot, Told};
+
+use super::super::expiry::{named_and_published, restart_in};
+use super::*;
+use crate::DiskNews;
+
+/// Validators with these stakes. The last `hidden` have no address.
+fn with_stakes(stakes: &[u64], hidden: usize, turns: Arc<dyn Schedule>) -> Net {
+    let mut net = Net::new(stakes.len(), hidden, by_default);
+    let mut validators = net.epoch.roster().validators().to_vec();
+    validators.iter_mut().zip(stakes).for_each(|(it, &stake)| it.stake = stake);
+    net.configure = with_used_disk;
+    restart_in(&mut net, Epoch::first(0, Roster::new(validators).unwrap(), [1; 32], turns));
+    net
+}
+
+fn with_used_disk(config: &mut Config) {
+    config.has_run = true;
+}
+
+fn replace_disk(net: &mut Net, node: usize) {
+    net.configure = by_default;
+    net.wipe(node);
+    net.configure = with_used_disk;
+}
+
+fn first_has_every_turn() -> Arc<dyn Schedule> {
+    Arc::new(Listed(vec![0]))
+}
+
+fn gives_header(net: &Net, node: usize, root: Root) -> bool {
+    matches!(net.header(node, root), Ok(Some(_)))
+}
+
+fn lists_slot(net: &Net, node: usize, slot: Slot) -> bool {
+    let (custody, members) = net.nodes[node].process.as_ref().unwrap();
+    custody.knows_headers(net.now, members, slot).is_ok()
+        && !custody.doubts_slot(net.now, members, slot)
+}
+
+#[track_caller]
+fn assert_never_denied(net: &mut Net, nodes: Range<usize>, root: Root) {
+    let denier = |net: &Net| nodes.clone().find(|&node| net.header(node, root) == Ok(None));
+    assert!(!net.run_until(40, |net| denier(net).is_some()), "denied by {:?}", denier(net));
+}
+
+#[track_caller]
+fn assert_soon_known(net: &mut Net, nodes: Range<usize>, root: Root) {
+    let knows = |net: &Net, node| gives_header(net, node, root) && knows_headers(net, node);
+    let unsure = |net: &Net| nodes.clone().find(|&node| !knows(net, node));
+    assert!(net.run_until(12, |net| unsure(net).is_none()), "refused by {:?}", unsure(net));
+}
+
+#[test]
+fn a_cut_in_a_sets_last_slot_leaves_that_slot_in_doubt() {
+    let mut net = Net::new(7, 0, with_used_disk);
+    net.replace_sets(&[(0, 0..4), (10, 3..7)], false);
+    net.advance(8);
+    net.run(20);
+    // The links are found dead only once the new set has begun.
+    let root = published(&mut net, 0..3);
+    (0..3).for_each(|node| net.nodes[node].delayed_mail = Some(Vec::new()));
+    net.advance(1);
+    split(&mut net, 0..3);
+    (0..3).for_each(|node| net.release(node));
+    assert_never_denied(&mut net, 3..7, root);
+    net.advance(5);
+    assert_never_denied(&mut net, 3..7, root);
+    assert!((3..7).all(|node| lists_slot(&net, node, 11) && !lists_slot(&net, node, 9)));
+    split(&mut net, 0..0);
+    assert_soon_known(&mut net, 3..7, root);
+}
+
+#[test]
+fn a_set_that_is_switched_off_after_its_last_slot_has_closed_leaves_no_doubt() {
+    let mut net = Net::new(8, 1, with_used_disk);
+    net.replace_sets(&[(0, 0..4), (10, 4..8)], false);
+    let root = published(&mut net, 0..4);
+    for _ in 0..15 {
+        net.advance(1);
+        net.run(1);
+    }
+    (0..4).for_each(|node| net.stop(node));
+    assert_soon_known(&mut net, 4..8, root);
+}
+
+#[test]
+fn joiners_do_not_vouch_for_a_set_whose_blocks_they_do_not_list() {
+    let mut net = Net::new(8, 0, with_used_disk);
+    net.replace_sets(&[(0, 0..4), (10, 4..8)], false);
+    net.stop(7);
+    let root = published(&mut net, 0..4);
+    net.advance(15);
+    net.run(10);
+    split(&mut net, 0..4);
+    net.start(7);
+    assert_never_denied(&mut net, 7..8, root);
+    split(&mut net, 0..0);
+    assert_soon_known(&mut net, 7..8, root);
+}
+
+#[test]
+fn an_emptied_signer_completes_no_quorum_for_the_slots_before_its_start() {
+    for has_earlier_block in [true, false] {
+        let mut net = with_stakes(&[10, 20, 20, 25, 25], 0, first_has_every_turn());
+        let earlier = has_earlier_block.then(|| published(&mut net, 0..5));
+        (3..5).for_each(|node| net.stop(node));
+        net.advance(1);
+        let root = published(&mut net, 0..3);
+        net.advance(1);
+        split(&mut net, 0..2);
+        replace_disk(&mut net, 2);
+        (3..5).for_each(|node| net.start(node));
+        assert_never_denied(&mut net, 2..5, root);
+        net.advance(10);
+        net.run(2);
+        for node in 2..5 {
+            assert!(
+                is_ready(&net, node) && lists_slot(&net, node, 9) && !lists_slot(&net, node, 2)
+            );
+            assert!(earlier.is_none_or(|root| gives_header(&net, node, root)));
+        }
+        split(&mut net, 0..0);
+        assert_soon_known(&mut net, 2..5, root);
+    }
+}
+
+#[test]
+fn a_new_network_has_no_doubt_though_two_of_seven_never_start() {
+    let mut net = Net::new(7, 2, by_default);
+    (0..7).for_each(|node| net.stop(node));
+    net.advance(50);
+    for node in 2..7 {
+        net.wipe(node);
+        net.run(2);
+    }
+    assert!(net.run_until(10, |net| (2..7).all(|node| knows_headers(net, node))));
+}
+
+/// Node 1 lists nothing, and also empties the pages that it relays.
+fn hides_all(_: &Net, ends: (usize, usize), message: &mut Control) -> (usize, usize) {
+    use swell_types::wire::repair::Items;
+    let (1, Control::Repair { message }) = (ends.0, message) else { return ends };
+    let (items, sequel) = match message {
+        Repair::Page { items, sequel, .. } => (items, sequel),
+        Repair::PageVia { page, .. } => (&mut page.items, &mut page.sequel),
+        _ => return ends,
+    };
+    if let Items::Blocks { headers, .. } = items {
+        (headers.0, *sequel) = (Vec::new(), Sequel::End);
+    }
+    ends
+}
+
+#[test]
+fn behind_nat_one_liars_list_is_not_a_quorums() {
+    for restarts in [true, false] {
+        let mut net = Net::new(7, 5, with_used_disk);
+        net.tamper = hides_all;
+        net.run(20);
+        let root = published(&mut net, 0..6);
+        net.stop(0);
+        if restarts {
+            net.restart(6)
+        } else {
+            net.run(11)
+        }
+        assert_never_denied(&mut net, 6..7, root);
+        net.start(0);
+        assert_soon_known(&mut net, 6..7, root);
+    }
+}
+
+#[test]
+fn behind_nat_one_honest_link_is_enough() {
+    let mut net = Net::new(7, 5, with_used_disk);
+    let root = published(&mut net, 0..6);
+    net.stop(0);
+    (1..7).for_each(|node| net.restart(node));
+    assert_soon_known(&mut net, 1..7, root);
+    assert!(!net.run_until(60, |net| (1..7).any(|node| !knows_headers(net, node))));
+}
+
+#[test]
+fn behind_nat_a_node_gets_the_blocks_of_its_downtime_though_its_links_have_little_stake() {
+    for (turns, slots) in [(first_has_every_turn(), 130), (Arc::new(Told), 12)] {
+        let mut net = with_stakes(&[7, 7, 7, 7, 23, 23, 22, 4], 4, turns);
+        net.stop(7);
+        let roots = Vec::from_iter((0..20).map(|_| {
+            net.advance(1);
+            named_and_published(&mut net, 0..7)
+        }));
+        net.advance(slots);
+        net.start(7);
+        net.wait_until_ready(7);
+        for root in roots {
+            assert!(net.hold([7], root));
+            assert_soon_known(&mut net, 7..8, root);
+        }
+    }
+}
+
+#[test]
+fn behind_nat_a_node_whose_clock_is_ahead_denies_nothing() {
+    let mut net = with_stakes(&[7, 7, 7, 7, 23, 23, 22, 4], 4, first_has_every_turn());
+    net.configure = |config| (config.slots_follow_clock, config.earliest_slot) = (true, None);
+    (0..8).for_each(|node| net.restart(node));
+    net.run(10);
+    net.tell(7, 3600);
+    let root = published(&mut net, 0..7);
+    assert_never_denied(&mut net, 7..8, root);
+    net.tell(7, 1);
+    assert_soon_known(&mut net, 7..8, root);
+}
+
+#[test]
+fn a_node_that_was_told_a_false_slot_denies_nothing() {
+    let mut net = Net::new(4, 0, only_slots_count);
+    net.tell(3, 5000);
+    net.run(1);
+    let root = published(&mut net, 0..3);
+    assert_never_denied(&mut net, 3..4, root);
+    assert!(!lists_slot(&net, 3, 1));
+    net.tell(3, 1);
+    assert_soon_known(&mut net, 3..4, root);
+}
+
+#[test]
+fn an_emptied_validator_with_most_of_the_stake_rules_out_no_header_by_itself() {
+    let mut net = with_stakes(&[10, 10, 10, 70], 0, Arc::new(Told));
+    let root = named_and_published(&mut net, 0..4);
+    net.advance(12);
+    net.stop(2);
+    replace_disk(&mut net, 3);
+    assert_never_denied(&mut net, 3..4, root);
+    net.start(2);
+    assert_soon_known(&mut net, 3..4, root);
+}
+
+#[test]
+fn a_validator_that_is_a_quorum_gives_headers_while_it_is_alone() {
+    let mut net = with_stakes(&[70, 15, 15], 0, first_has_every_turn());
+    (1..3).for_each(|node| net.stop(node));
+    for slots in [1, 1, 10] {
+        net.advance(slots);
+        net.run(8);
+        let root = published(&mut net, [0]);
+        assert!(gives_header(&net, 0, root) && knows_headers(&net, 0));
+    }
+}
+
+#[test]
+fn a_slot_that_peers_have_deleted_under_a_shorter_retention_is_expired() {
+    let mut net = Net::new(4, 0, |config| config.retained_slots = Some(1000));
+    net.advance(200);
+    (0..3).for_each(|node| net.input(node, Input::Disk(DiskNews::DeletedBefore(90))));
+    net.restart(3);
+    net.wait_until_ready(3);
+    let (custody, members) = net.nodes[3].process.as_ref().unwrap();
+    let is_expired = |slot| custody.is_slot_expired(net.now, members, slot, true);
+    assert!(is_expired(20) && !is_expired(90));
+}
+
+#[test]
+fn a_block_that_a_fast_chain_has_outrun_has_its_events() {
+    let mut net = Net::new(4, 0, by_default);
+    net.run(5);
+    net.cut(3);
+    net.advance(1);
+    let root = published(&mut net, 0..3);
+    net.advance(150);
+    net.run(5);
+    net.nodes[3].is_cut_off = false;
+    net.run(20);
+    assert!(net.hold([3], root));
+    let announced = net.nodes[3].events.iter().filter(|it| matches!(it, Event::Announced(..)));
+    assert_eq!((announced.count(), available(&net, 3)), (1, 1));
+}
+
+#[test]
+fn a_node_that_holds_its_lane_calls_the_block_missing_only_if_a_quorum_lacks_it() {
+    // The last node's links hold a quorum.
+    let stakes = [[2; 4], [1; 4], [1; 4], [2; 4]].concat();
+    let mut net = with_stakes(&stakes, 0, first_has_every_turn());
+    net.stop(15);
+    let root = net.block(200_000);
+    net.publish(root, 0..15);
+    net.advance(10);
+    net.start(15);
+    net.wait_until_ready(15);
+    assert!(net.nodes[15].disk.roots.contains_key(&root) && !net.hold([15], root));
+    net.cut(15);
+    assert_eq!(absence(&mut net, 15, root), Absence::CatchingUp);
+    (0..15).for_each(|node| net.stop(node));
+    (0..15).for_each(|node| net.wipe(node));
+    net.nodes[15].is_cut_off = false;
+    net.run(1);
+    assert!((0..60).any(|_| absence(&mut net, 15, root) == Absence::Missing));
+}
