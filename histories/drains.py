@@ -9,6 +9,7 @@ from typing import Any
 from cluster import Node
 from handover import DRAIN_SECONDS, Record
 from spells import Operator
+from world import k_of
 
 RESTART = {"signal": "TERM", "seconds": 0, "rewind": 0, "disk": "kept"}
 
@@ -117,11 +118,19 @@ class Drainer(Operator):
             await asyncio.sleep(0.2)
 
     async def census(self, drained: Node, block: str) -> None:
-        """Asks every node for a chunk. Unlike a get, that cannot make a node fetch the block."""
-
-        async def ask(node: Node) -> int:
-            status, _ = await node.call("GET", f"/v1/blocks/{self.model.roots[block]}/chunks/0")
-            return int(status)
-
-        statuses = await asyncio.gather(*map(ask, self.nodes))
-        self.note("census", drained, block=block, statuses=statuses)
+        """Collects k chunks from the nodes. Unlike a get, that cannot make one fetch the block."""
+        path, k = f"/v1/blocks/{self.model.roots[block]}/chunks", k_of(block)
+        nodes, statuses, found = list(self.nodes), set(), 0
+        for index in range(2 * k):
+            for place, node in enumerate(nodes):
+                # A paused node would hold the census up.
+                is_away = self.chains[node.number].is_faulted
+                status = 0 if is_away else (await node.call("GET", f"{path}/{index}"))[0]
+                statuses.add(status)
+                if status == 200:
+                    nodes.insert(0, nodes.pop(place))
+                    found += 1
+                    break
+            if found == k:
+                break
+        self.note("census", drained, block=block, found=found, statuses=sorted(statuses))

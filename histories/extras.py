@@ -8,7 +8,7 @@ import itertools
 
 EXTRAS = (
     "backlogs replays backups rolls swaps promotions disks clocks nat releases defaults "
-    "drains copies twins streams"
+    "drains copies twins streams aggregates misses races spares echoes outages"
 ).split()
 
 
@@ -24,6 +24,13 @@ def reshape(rng, network, features):
         network["archives"] = sorted({*network["archives"], *rng.sample(nodes, 2)})
         # The links must carry a sprint.
         network["mbps"] = 60
+    if "aggregates" in features:
+        network["has_bls"] = True
+    if "misses" in features:
+        network.update(kind="rounds", rounds=rng.choice([4, 1000]))
+        network["first_set"].update(turns="named", slot=0)
+    if "races" in features and network["kind"] == "clock":
+        network["kind"] = "told"
     network["has_shim"] = bool(features & {"disks", "clocks"})
 
 
@@ -235,3 +242,51 @@ class Extras:
         early = [it for it in proposals if it["at"] < self.end() - 10]
         for action in rng.sample(early, min(len(early), rng.randint(3, 6))):
             action["stream"] = {"pause": 0.3, "fault": rng.choice(["kill proposer", "kill other"])}
+
+    def add_misses(self) -> None:
+        """Some nodes' chains miss a round: they tell neither its slot nor its proposer."""
+        for action in self.of("propose"):
+            if self.rng.random() < 0.3 and action["at"] < self.end():
+                action["missed_by"] = self.base.some_nodes(0.3)
+
+    def add_races(self) -> None:
+        """The chain runs through about a retention in a few seconds, while some nodes are away."""
+        for at in self.heights(1, 2):
+            heights = self.rng.choice([60, 120])
+            self.add(at, "sprint", pace_ms=self.rng.choice([15, 30]), heights=heights)
+            self.add_outage(at, self.rng.choice([1, 3, 6]))
+
+    def add_spares(self) -> None:
+        """Partitions part a validator from its twin, among the twins' other faults."""
+        rng = self.rng
+        for at in self.heights(2, 3):
+            kinds = ["split", *rng.choices(["split", "kill", "kill twin", "pause"], k=2)]
+            steps = [[kind, rng.choice([2, 5, 8])] for kind in rng.sample(kinds, 3)]
+            node, disk = rng.randrange(self.network["validators"]), ["data", "backup", "none"]
+            self.add(at, "twin", node=node, disk=rng.choice(disk), steps=steps)
+
+    def add_echoes(self) -> None:
+        """A node is drained while the chain publishes the same bytes again and again."""
+        for at in self.heights(2, 3):
+            block = self.base.new_block()
+            for action in self.of("propose"):
+                if at - 10 <= action["at"] < at + 40:
+                    action["block"] = block
+            self.add(at, "drain", node=self.base.node(), seconds=15, away=self.rng.choice([0, 5]))
+
+    def add_outages(self) -> None:
+        for at in self.heights(2, 4):
+            self.add_outage(at, self.rng.choice([4, 6, 10]))
+
+    def add_outage(self, at: int, seconds: float) -> None:
+        """Several nodes fail together, and return together."""
+        nodes = self.rng.sample(self.all(), self.rng.randint(2, max(2, len(self.all()) // 2)))
+        how = self.rng.choice(["cut", "cut", "pause", "kept", "kept", "empty"])
+        if how == "cut":
+            stalls = self.rng.random() < 0.5
+            return self.add(at, "cut", nodes=nodes, seconds=seconds, stalls=stalls, one_way=False)
+        for node in nodes:
+            if how == "pause":
+                self.add(at, "pause", node=node, seconds=seconds)
+            else:
+                self.add_restart(at, node, seconds=seconds, disk=how)

@@ -7,7 +7,7 @@ import math
 from typing import Any
 
 from model import SAVE_SECONDS, Model
-from world import Debt, Node, indexes_of, k_of
+from world import Debt, Node, indexes_of, k_of, stake_of
 
 Record = dict[str, Any]
 # How long a drain may take in a network with no faults.
@@ -26,12 +26,13 @@ class Handover(Model):
     def __init__(self) -> None:
         super().__init__()
         self.drains: dict[int, Drain] = {}
-        # The debts of drained nodes, by block. The rest of the network owes these.
-        self.handed: dict[str, list[Debt]] = collections.defaultdict(list)
+        # The debts of drained nodes, by block, with when the drain began. The others owe these.
+        self.handed: dict[str, list[tuple[float, Debt]]] = collections.defaultdict(list)
         # The debts for supplies that each node had when it last lost its disk.
         self.lost_pins: dict[int, dict[str, list[Debt]]] = {}
         self.safe_to_wipe: set[int] = set()
-        self.undrained_loss_at = -math.inf
+        # When each node last lost its disk without a drain.
+        self.undrained_losses: dict[int, float] = {}
 
     def is_due(self, debt: Debt) -> bool:
         return bool(self.height_at(self.now) <= debt.height or self.now <= debt.time)
@@ -67,9 +68,23 @@ class Handover(Model):
         self.drains.pop(number, None)
         self.safe_to_wipe.discard(number)
         if not is_safe:
-            # That disk may have had the only copy that a drain handed over.
-            self.undrained_loss_at = self.now
-            self.handed.clear()
+            self.undrained_losses[number] = self.now
+
+    def disks_lost_since(self, time: float) -> set[int]:
+        return {number for number, when in self.undrained_losses.items() if when >= time}
+
+    def may_have_lost_confirmers(self, since: float) -> bool:
+        """True if the disks that were lost since then are enough to have confirmed a drain."""
+        lost = self.disks_lost_since(since)
+        for validators in self.sets:
+            total, most = sum(validators["stakes"]), max(validators["stakes"])
+            if 3 * stake_of(lost, validators) > min(total, 2 * (total - most)):
+                return True
+        return False
+
+    def handed_debts(self, block: str) -> list[Debt]:
+        due = [it for it in self.handed.get(block, []) if self.is_due(it[1])]
+        return [debt for since, debt in due if not self.may_have_lost_confirmers(since)]
 
     def pins_to_restore(self, number: int, block: str, since: float) -> list[Debt]:
         """A validator's lost pins of this block, if another within reach has kept the block."""
@@ -119,11 +134,12 @@ class Handover(Model):
             return
         if not record["draining"]:
             self.fail(record, "a drain is forgotten")
-        elif record["safe_to_wipe"] and self.drains[number].asked_at > self.undrained_loss_at:
+        elif record["safe_to_wipe"]:
             self.counts["judged drains"] += 1
             self.safe_to_wipe.add(number)
             for block in node.debts:
-                self.handed[block] += self.synced_debts(number, block)
+                since = self.drains[number].asked_at
+                self.handed[block] += [(since, it) for it in self.synced_debts(number, block)]
 
     def on_drain_timeout(self, record: Record, node: Node) -> None:
         number = record["node"]
@@ -149,7 +165,7 @@ class Handover(Model):
             # A clock that is far ahead may put a member beyond a later set that lacks it.
             if self.is_follower(number) or is_told and is_member and "clocks" not in self.features:
                 self.fail(record, "a node that has not left refuses a supply")
-        elif record.get("error") != "draining" or "drains" not in self.features:
+        elif record.get("error") != "draining" or not {"drains", "echoes"} & {*self.features}:
             super().on_supply(record, node)
 
     def on_status(self, record: Record, node: Node) -> None:
@@ -170,15 +186,16 @@ class Handover(Model):
         """The blocks that the network owes for drained nodes, and for `within` seconds at most."""
         return [
             block
-            for block, debts in self.handed.items()
-            if any(map(self.is_due, debts)) and max(map(self.seconds_left, debts)) <= within
+            for block in self.handed
+            if (debts := self.handed_debts(block)) and max(map(self.seconds_left, debts)) <= within
         ]
 
     def on_census(self, record: Record, _: Node) -> None:
-        """Every node was asked for one chunk. Only a 404 shows that a node lacks it."""
-        debts = [it for it in self.handed.get(record["block"], []) if self.is_due(it)]
-        if debts and (200 in record["statuses"] or {*record["statuses"]} == {404}):
-            self.counts["judged handovers"] += 1
-            if 200 not in record["statuses"]:
+        """Every node was asked for chunks. Only a 404 shows that a node lacks one."""
+        if debts := self.handed_debts(record["block"]):
+            needed = k_of(record["block"]) if any(it.is_whole for it in debts) else 1
+            is_short, is_sure = record["found"] < needed, {*record["statuses"]} <= {200, 404}
+            self.counts["judged handovers"] += is_sure or not is_short
+            if is_short and is_sure:
                 whys = "+".join(sorted({debt.why for debt in debts}))
                 self.fail(record, "a drained block is lost", f"owed by {whys}")

@@ -13,15 +13,17 @@ import tempfile
 import time
 import traceback
 
+import answers
 import extras
+import large
 import model
 import plan as plans
 import play
-import streams
+import questions
 
 
 def judge(path, is_timed=True):
-    checker = streams.Checker()
+    checker = answers.Checker()
     for line in open(path):
         checker.take(json.loads(line))
     checker.failures = [it for it in checker.failures if is_timed or not it["is_timed"]]
@@ -39,7 +41,7 @@ def run_here(folder):
     with tempfile.TemporaryDirectory(prefix="histories-") as homes:
         with open(f"{folder}/record.jsonl", "w") as file:
             try:
-                play.play(streams.Player, plan, f"{homes}/net", file)
+                play.play(questions.Player, plan, f"{homes}/net", file, answers.Checker())
             finally:
                 for home in os.scandir(f"{homes}/net"):
                     if os.path.exists(f"{home.path}/log"):
@@ -83,7 +85,7 @@ def search(options):
     def work(_):
         for seed in seeds:
             choices = options.only, options.without, options.nodes, options.also
-            plan = plans.draw(seed, options.long, *choices)
+            plan = large.draw(seed) if options.large else plans.draw(seed, options.long, *choices)
             folder = f"{options.out}/{seed}"
             if checker := run(plan, folder, not options.untimed):
                 counts.update(checker.counts, histories=1)
@@ -144,9 +146,9 @@ def shrink(options):
 
 def tell(path, block, node):
     """Prints what happened to one block, among the faults and the sets."""
-    checker = streams.Checker()
+    checker = answers.Checker()
     quiet = ("begin", "tell", "name", "status", "known", "ahead", "network")
-    quiet += ("turn", "listening", "explain", "asking")
+    quiet += ("turn", "listening", "explain", "asking", "links_change", "links_changed")
     records = [json.loads(line) for line in open(path)]
     list(map(checker.take, records))
     for record in records:
@@ -173,6 +175,7 @@ def main():
     add("--untimed", action="store_true", help="leave out failures that a slow machine can cause")
     add("--jobs", type=int, default=1, help="histories at once; each needs under one core")
     add("--long", action="store_true", help="the default retention, and histories of 15 minutes")
+    add("--large", action="store_true", help="a short history among 140 validators")
     add("--nodes", type=int, help="so many processes, and not 4 to 7")
     add("--with", dest="only", type=names, default=[], help=",".join(plans.FEATURES))
     add("--also", type=names, default=[], help="`extras`, or some: " + ",".join(extras.EXTRAS))

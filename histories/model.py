@@ -7,26 +7,12 @@ promise applies, it takes it not to. Ages go by the chain's true height, and no 
 import collections
 import itertools
 
-from world import RECOVER_SECONDS, Debt, World, indexes_of, k_of, set_of
+from world import RECOVER_SECONDS, Debt, World, indexes_of, k_of, set_of, stake_of
 
 # Failures that look like these bugs are labelled. Take a label out when its bug is mended.
-KNOWN = {"W1", "W2", "N-keep9"}
-# These say that something was late, or rest on how long a step takes. A busy machine causes them.
-TIMED = {
-    "a block does not come",
-    "a block that is owed is not given without peers",
-    "a call hangs",
-    "a calm network gives no certificate",
-    "a calm node does not answer",
-    "a calm node is not ready",
-    "a calm validator loses every turn",
-    "a node does not start",
-    "a node does not stop cleanly",
-    "an event never comes",
-    "an expired block is called missing",
-    "custody is not fetched again",
-    "old blocks are not deleted",
-}
+KNOWN = {"W1", "W2", "S16", "N-keep9"}
+# These rest on a step that takes under a few seconds, so a busy machine can cause them.
+TIMED = {"a calm validator loses every turn", "old blocks are not deleted"}
 # A publish that fails with one of these has signed nothing.
 REFUSALS = "out_of_turn wrong_time already_signed catching_up draining standby".split()
 TEN_MINUTES = 600
@@ -97,6 +83,8 @@ class Model(World):
         if took > HANG_SECONDS and not self.was_paused(node, record["t0"], record["t"]):
             self.fail(record, "a call hangs", record["op"])
         if record["status"] == 507 and self.was_troubled(node, record["t0"], record["t"]):
+            return
+        if record["op"] == "verify" and record["status"] in (400, 422):
             return
         if record["status"] in (400, 413, 422, 500, 507) or record.get("is_right") is False:
             self.fail(record, "a wrong answer", record["op"], record.get("error", "wrong bytes"))
@@ -296,8 +284,7 @@ class Model(World):
         signed, signed_at = node.signed.get(slot, (None, 0))
         if record["status"] == 200 or error in ("not_dispersed", "cannot_disperse"):
             if signed not in (None, block):
-                known = signed_at < node.disk_since and "W2"
-                self.fail(record, "two blocks are signed for a slot", known=known)
+                self.signs_again(record, number, "two blocks are signed for a slot")
             if knows_set and self.proposers.get(slot) != number:
                 self.fail(record, "a node publishes out of its turn")
             node.signed.setdefault(slot, (block, record["t"]))
@@ -317,19 +304,19 @@ class Model(World):
         when, was_certified = self.published[block].get(slot, (record["t"], False))
         self.published[block][slot] = (when, was_certified or record["wait"])
         if record["wait"]:
-            self.check_certificate(record, node, set, knows_set)
+            self.check_certificate(record, node, number)
 
-    def check_certificate(self, record, node, set, knows_set):
-        slot, block = record["slot"], record["block"]
-        stakes, signers = dict(zip(set["members"], set["stakes"])), dict(record["receipts"])
+    def check_certificate(self, record, node, proposer):
+        slot, block, set = record["slot"], record["block"], set_of(self.sets, record["slot"])
+        signers, thirds = dict(record["receipts"]), 1 + (record.get("threshold") == "two_thirds")
         is_sound = (
-            record["node"] not in signers
+            proposer not in signers
             and all(len(indexes_of(chunks)) >= k_of(block) for chunks in signers.values())
-            and 3 * sum(stakes.get(signer, 0) for signer in signers) > sum(stakes.values())
+            and 3 * stake_of({*signers}, set) > thirds * sum(set["stakes"])
         )
         self.counts["judged certificates"] += 1
         if not is_sound:
-            known = not knows_set and "W1"
+            known = self.cannot_know_set(record["node"], slot, record["t0"]) and "W1"
             self.fail(record, "a certificate is not valid", known=known)
         base = min(at for (other, _), at in self.attempts[block].items() if other == slot)
         for signer, chunks in signers.items():
@@ -339,9 +326,10 @@ class Model(World):
 
     def on_event(self, record, node):
         type, number, slot = record["type"], record["node"], record.get("slot")
-        if type in ("invalid", "equivocation") or record.get("valid") is False:
-            known = type == "equivocation" and any(it.disk_since > 0 for it in self.nodes) and "W2"
-            return self.fail(record, "an event is false", type, known=known)
+        if type == "equivocation":
+            return self.on_equivocation(record)
+        if type == "invalid" or record.get("valid") is False:
+            return self.fail(record, "an event is false", type)
         if not (block := self.blocks.get(record.get("root"))):
             return self.early_events[record.get("root")].append(record)
         began = [at for (other, _), at in self.attempts[block].items() if other == slot]
@@ -409,7 +397,9 @@ class Model(World):
             debt
             for debt in debts
             if debt.run is None
-            or not self.was_paused(node, debt.since - SAVE_SECONDS, debt.since)
+            or not all(
+                self.was_paused(node, it - SAVE_SECONDS, it) for it in (debt.since, record["t0"])
+            )
             and not self.was_troubled(node, debt.since - SAVE_SECONDS, debt.since)
             and debt.run == record["run"]
         ]
@@ -509,7 +499,8 @@ class Model(World):
     def check_expired(self, record, node, block):
         self.counts["judged expiries"] += 1
         slots = [slot for slot, (when, _) in self.published[block].items() if when < record["t0"]]
-        if not slots or self.was_skewed(record["t0"]) or record["slot"] not in (None, max(slots)):
+        is_misled = self.was_misled(record["node"], record["t0"])
+        if not slots or is_misled or record["slot"] not in (None, max(slots)):
             return
         if not self.is_retained(max(slots), record["t"]):
             debts = (self.debts_of(other, block, record["t0"]) for other in range(len(self.nodes)))
@@ -534,6 +525,11 @@ class Model(World):
             height = self.height_at(record["t0"])
             if not self.is_clock:
                 height = min(height, node.told.get(record["run"], 0) // self.rounds)
+                if self.is_follower(record["node"]):
+                    # A slot that is far beyond those of its upstreams expires nothing.
+                    ups = self.network["upstreams"][record["node"] - self.network["validators"]]
+                    told = [slot for it in ups for slot in self.nodes[it].told.values()]
+                    height = min(height, max(told, default=0) // self.rounds)
             # The bytes may be on their way again, for a slot that the client has yet to hear of.
             latest = max([record["slot"], *+self.unrefused[block]])
             if height > latest // self.rounds + self.retention + 40:
@@ -641,7 +637,8 @@ class Model(World):
         number, block = record["node"], record["block"]
         self.counts["judged probes"] += 1
         if record["t"] - record["since"] > SEEK_SECONDS and self.is_served(number, record["since"]):
-            if not block or self.debts_of(number, block, record["since"]):
+            is_retained = record.get("slot") is None or self.is_retained(record["slot"], self.now)
+            if is_retained and (not block or self.debts_of(number, block, record["since"])):
                 self.fail(record, "a calm node does not answer", record["what"], record["error"])
 
     def on_settled(self, record, _):

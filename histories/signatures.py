@@ -7,7 +7,7 @@ from typing import Any
 
 from cluster import TWIN
 from handover import Handover, Record
-from world import Node
+from world import Node, set_of
 
 # Two processes with one key find each other within this long, if they can reach a peer.
 MEET_SECONDS = 2
@@ -26,6 +26,12 @@ class Checker(Handover):
         self.twin_since: dict[int, float] = {}
         # The turns that were first signed by a cut-off process that need not know of its twin.
         self.signed_alone: set[tuple[int, int]] = set()
+        # When a partition last parted each validator from its twin, and when that ended.
+        self.splits: dict[int, tuple[float, float]] = {}
+        self.first_signed_at: dict[tuple[int, int], float] = {}
+        # The turns whose second signature has been judged.
+        self.signed_twice: set[tuple[int, int]] = set()
+        self.equivocations: list[Record] = []
 
     def forget_disk(self, number: int, is_safe: bool) -> None:
         for witnesses in self.witnesses.values():
@@ -50,17 +56,28 @@ class Checker(Handover):
         if why != "receipt" or not self.had_twin(number, base):
             super().owe(number, block, why, since, base, *rest, **more)
 
-    def on_drain_state(self, record: Record, node: Node) -> None:
+    def disks_lost_since(self, time: float) -> set[int]:
         # A twin may confirm a handover, and its disk is then thrown away without a drain.
-        drain = self.drains.get(record["node"])
-        if drain and not any(self.had_twin(number, drain.asked_at) for number in self.twin_until):
-            super().on_drain_state(record, node)
+        twinned = {number for number in self.twin_until if self.had_twin(number, time)}
+        return super().disks_lost_since(time) | twinned
+
+    def on_split(self, record: Record, _: Node) -> None:
+        self.splits[record["node"]] = record["t"], math.inf
+
+    def on_split_ends(self, record: Record, _: Node) -> None:
+        self.splits[record["node"]] = self.splits[record["node"]][0], record["t"]
+
+    def on_twin_is_up(self, record: Record, _: Node) -> None:
+        self.twin_since[record["node"]] = record["t"]
 
     def is_alone_unawares(self, number: int) -> bool:
         """True if a validator is cut off, and has been since its two processes could first meet."""
         others = [it for it in range(len(self.nodes)) if it != number and not self.is_follower(it)]
         starts = [end for _, end in self.nodes[number].stops if end <= self.now]
         first = max([self.twin_since.get(number, self.now), *starts]) + MEET_SECONDS
+        began, ended = self.splits.get(number, (math.inf, 0))
+        if began < first and self.now < ended + MEET_SECONDS:
+            return True
         times = [self.now, *range(math.ceil(first), int(self.now))]
         return all(self.were_apart(number, it, time, time) for it in others for time in times)
 
@@ -68,19 +85,41 @@ class Checker(Handover):
         turn = signer, record["slot"]
         roots, witnesses = self.signatures[turn], self.witnesses[turn]
         process = record["node"] + TWIN * record.get("is_twin", False)
+        self.first_signed_at.setdefault(turn, record.get("t0") or record.get("since") or self.now)
         if not roots and self.is_alone_unawares(signer):
             self.signed_alone.add(turn)
         if roots and record["root"] not in roots:
-            if turn in self.signed_alone and witnesses == {signer, signer + TWIN} - {process}:
-                # docs/guarantees.md lists this among the cases that no rule can tell.
-                self.counts["second signatures that only a cut-off twin had seen"] += 1
-            elif witnesses:
-                self.fail(record, "a key signs two roots for a slot")
-            else:
-                # docs/guarantees.md assumes that this does not happen.
-                self.counts["second signatures after every witness lost its disk"] += 1
+            self.signs_again(record, signer, "a key signs two roots for a slot")
         roots.add(record["root"])
         witnesses.update([process], (it for it, _ in record.get("receipts", [])))
+
+    def signs_again(self, record: Record, signer: int, kind: str) -> None:
+        turn = signer, record["slot"]
+        if turn in self.signed_twice:
+            return
+        self.signed_twice.add(turn)
+        node, validators = self.nodes[signer], set_of(self.sets, record["slot"])
+        first_at = self.first_signed_at.get(turn, self.now)
+        first_at = min(first_at, node.signed.get(record["slot"], (None, first_at))[1])
+        had_twin, has_lost_disk = self.had_twin(signer, first_at), node.disk_since > first_at
+        if (had_twin or has_lost_disk) and validators["members"] == [signer]:
+            # Such a key signs with no peer, so nothing outside the first disk knows of it.
+            self.counts["second signatures of a set's only validator"] += 1
+        elif had_twin and turn in self.signed_alone:
+            self.fail(record, kind, known="S16")
+        elif (had_twin or has_lost_disk) and not self.witnesses[turn]:
+            self.fail(record, kind, "no witness is known to be left", known="W2")
+        else:
+            self.fail(record, kind)
+
+    def on_equivocation(self, record: Record) -> None:
+        """The event may come before the answer of the call that signed, so it is judged last."""
+        self.equivocations.append(record)
+
+    def on_end(self, record: Record, _: None) -> None:
+        for event in self.equivocations:
+            if all(slot != event["slot"] for _, slot in self.signed_twice):
+                self.fail(event, "an event is false", "equivocation")
 
     def on_tempt(self, record: Record, _: Node) -> None:
         """A process was asked to sign new bytes."""

@@ -159,23 +159,22 @@ class Operator(Player):
             self.note("turns", self.nodes[member], errors=errors.get(member, []))
         await asyncio.gather(*(self.seek(n, it) for n in self.nodes for it in certified.values()))
 
-    async def probe(self, node, rng):
-        async def insist(what, ask, block=None):
-            began = self.now()
-            while (got := await ask())["status"] in (429, 503, 507):
-                if self.now() > began + SEEK_SECONDS or not self.model.is_served(node.number):
-                    break
-                await asyncio.sleep(0.3)
-            details = {"what": what, "block": block, "error": got.get("error")}
-            self.note("insisted", node, since=began, **details)
+    async def insist(self, node, what, ask, *arguments, block=None, slot=None):
+        began = self.now()
+        while (got := await ask(*arguments))["status"] in (429, 503, 504, 507):
+            if self.now() > began + SEEK_SECONDS or not self.model.is_served(node.number):
+                break
+            await asyncio.sleep(0.3)
+        details = {"what": what, "block": block, "slot": slot, "error": got.get("error")}
+        self.note("insisted", node, since=began, **details)
 
+    async def probe(self, node, rng):
         unknown = f"/v1/blocks/{rng.randbytes(32).hex()}?timeout_ms=1000"
+        fresh = f"random:99:probe{node.number}"
         works = [
-            insist("an unknown root", lambda: self.call("guess", node, "GET", unknown)),
-            insist(
-                "a supply", lambda: self.supply(node, f"random:99:probe{node.number}", "unasked")
-            ),
+            self.insist(node, "an unknown root", self.call, "guess", node, "GET", unknown),
+            self.insist(node, "a supply", self.supply, node, fresh, "unasked"),
         ]
         for block in self.model.owed_by(node.number)[-10:]:
-            works.append(insist("a list", lambda it=block: self.custody(node, it), block))
+            works.append(self.insist(node, "a list", self.custody, node, block, block=block))
         await asyncio.gather(*works)

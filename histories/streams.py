@@ -91,7 +91,7 @@ class Player(twins.Player):
 
 
 class Checker(signatures.Checker):
-    """The whole checker: this class adds the rules for readers to those that it inherits."""
+    """This class adds the rules for readers to those that it inherits."""
 
     def __init__(self) -> None:
         super().__init__()
@@ -99,13 +99,17 @@ class Checker(signatures.Checker):
         self.endings: dict[int, set[str]] = collections.defaultdict(set)
 
     def note_ending(self, record: Record, ending: str) -> None:
-        self.endings[record["slot"]].add(ending)
-        if len(self.endings[record["slot"]]) > 1 and not self.may_have_forgotten():
+        slot = record["slot"]
+        self.endings[slot].add(ending)
+        if len(self.endings[slot]) > 1 and not self.may_have_forgotten(slot):
             self.fail(record, "a withdrawn stream has a block")
 
-    def may_have_forgotten(self) -> bool:
+    def may_have_forgotten(self, slot: int) -> bool:
         """Slices are in no peer's record, so a lost disk or a twin may use their slot again."""
-        return any(node.disk_since > 0 for node in self.nodes) or bool(self.twin_until)
+        proposer = self.proposers[slot]
+        tries = [it[slot, proposer] for it in self.attempts.values() if (slot, proposer) in it]
+        since = min([*tries, self.first_signed_at.get((proposer, slot), self.now)])
+        return self.nodes[proposer].disk_since > since or self.had_twin(proposer, since)
 
     def on_publish(self, record: Record, node: Node) -> None:
         if record["status"] == 200 and self.proposers.get(record["slot"]) == record["node"]:
@@ -113,16 +117,16 @@ class Checker(signatures.Checker):
         super().on_publish(record, node)
 
     def on_read(self, record: Record, _: Node) -> None:
-        verdict, reason = record.get("verdict"), record.get("reason")
+        slot, verdict, reason = record["slot"], record.get("verdict"), record.get("reason")
         self.counts[f"readers told {reason or verdict or 'nothing'}"] += 1
         self.counts["readers of several slices"] += record["slices"] > 1
-        if not record["is_start"] and not self.may_have_forgotten():
+        if not record["is_start"] and not self.may_have_forgotten(slot):
             self.fail(record, "a reader gets wrong bytes")
         if verdict == "available":
             block = record["whole"]
             if block is None or bytes_of(self.blocks.get(record["root"], block)) != bytes_of(block):
                 self.fail(record, "a reader gets wrong bytes", "called available")
-        elif verdict == "invalid" or reason == "contradicted" and not self.may_have_forgotten():
+        elif verdict == "invalid" or reason == "contradicted" and not self.may_have_forgotten(slot):
             self.fail(record, "an honest stream is called false", reason)
         elif reason == "withdrawn":
             self.note_ending(record, "withdrawn")

@@ -18,7 +18,7 @@ HARNESS_FILES = shutil.ignore_patterns("config.toml", "knobs")
 
 
 class Player(Drainer):
-    """The whole player: this class adds the last actions to those that it inherits."""
+    """This class adds the actions of twins to those that it inherits."""
 
     def __init__(self, *arguments: Any) -> None:
         super().__init__(*arguments)
@@ -35,7 +35,7 @@ class Player(Drainer):
             original = f"{node.home}-init"
             shutil.copytree(original, node.home, dirs_exist_ok=True, ignore=HARNESS_FILES)
         await super().start(node)
-        if {"copies", "twins"} & {*self.plan["features"]}:
+        if {"copies", "twins", "spares"} & {*self.plan["features"]}:
             self.spawn(self.tempt_again(node, node))
 
     async def do_set_up_again(self, action: Record, rng: random.Random) -> None:
@@ -78,7 +78,10 @@ class Player(Drainer):
             if self.mended.is_set():
                 break
             self.note("twin_step", node, step=step, seconds=seconds)
-            await self.fail_one(node, twin, step, seconds)
+            if step == "split":
+                await self.split(node, twin, seconds, rng)
+            else:
+                await self.fail_one(node, twin, step, seconds)
         await self.last(3)
         if twin.process and twin.process.poll() is not None:
             self.note("crashed", node, code=twin.process.returncode)
@@ -101,7 +104,22 @@ class Player(Drainer):
     async def start_twin(self, node: Node, twin: Node) -> None:
         self.cluster.write_roster(twin, self.sets)
         twin.is_up = await twin.start()
+        self.note("twin_is_up", node)
         self.spawn(self.tempt_again(node, twin))
+
+    async def split(self, node: Node, twin: Node, seconds: float, rng: random.Random) -> None:
+        """Parts the network in two, with one of the key's processes on each side."""
+        others = [it.number for it in self.nodes if it is not node]
+        near = [node.number, *rng.sample(others, rng.randint(0, len(others)))]
+        far = [twin.number, *(it for it in others if it not in near)]
+        pairs = [pair for a in near for b in far for pair in ((a, b), (b, a))]
+        self.note("split", node, near=near)
+        self.note("cut", nodes=near)
+        await self.cut(twin.number, pairs, is_exact=True)
+        await self.last(seconds)
+        await self.cut(twin.number, [])
+        self.note("cut_ends", nodes=near)
+        self.note("split_ends", node)
 
     async def fail_one(self, node: Node, twin: Node, step: str, seconds: float) -> None:
         fault = {"node": node.number, "seconds": seconds}

@@ -39,6 +39,11 @@ def set_of(sets, slot):
     return next((set for set in reversed(sets) if set["slot"] <= slot), sets[0])
 
 
+def stake_of(numbers: set[int], validators: dict) -> int:
+    pairs = zip(validators["members"], validators["stakes"])
+    return sum(stake for number, stake in pairs if number in numbers)
+
+
 def proposer_of(set, slot):
     """By docs/protocol.md. There is none where the chain names proposers."""
     if set["turns"] == "listed":
@@ -104,6 +109,10 @@ class World:
         self.times, self.heights, self.proposers = [], [], {}
         self.cuts = []  # [from when, until when, one side]
         self.now = self.touched_at = 0
+        self.dropped: dict[int, set] = {}  # the (sender, receiver) pairs of each cut or audit
+        self.mending: set[int] = set()  # the cuts that may have ended
+        self.mended_at: dict[tuple, float] = {}  # by pair
+        self.deaf_since: dict[int, float] = {}  # the nodes that surely hear nobody
 
     # Time and the chain.
 
@@ -179,6 +188,36 @@ class World:
         spans = node.stops + [span for span in node.pauses + cuts if span[1] - span[0] > 2]
         return one != other and any(began <= end and start <= ended for began, ended in spans)
 
+    def was_within_reach(self, one: int, other: int, start: float) -> bool:
+        """True if nothing since then has kept the `other` node from serving this `one`."""
+        node, pairs = self.nodes[other], {(one, other), (other, one)}
+        ends = [end for _, end, *_ in node.stops + node.pauses + node.troubles]
+        ends += [self.mended_at.get(pair, -1) for pair in pairs]
+        return max(ends) < start and not any(pairs & it for it in self.dropped.values())
+
+    def cannot_know_set(self, number: int, slot: int, time: float) -> bool:
+        """True if a node lacks this slot's set, and those who can tell it so could all be liars."""
+        node, first = self.nodes[number], set_of(self.sets, slot)["slot"]
+        if self.knows_set(node, slot, time):
+            return False
+        own = [it for it in self.sets if node.sets.get(it["slot"], time) < time]
+        used, since = set_of(own or self.sets, slot), time - RECOVER_SECONDS
+        told = sum(
+            stake
+            for other, stake in zip(used["members"], used["stakes"])
+            if self.nodes[other].sets.get(first, time) < since
+            and self.was_within_reach(number, other, since)
+        )
+        return 3 * told <= sum(used["stakes"])
+
+    def was_misled(self, number: int, start: float) -> bool:
+        """True if slots go by a wrong clock at this node, an upstream, or a third of the stake."""
+        ends = [max((end for _, end in it.skews), default=-1e9) for it in self.nodes]
+        wrong = {it for it, end in enumerate(ends) if start <= end + RECOVER_SECONDS}
+        has_third = any(3 * stake_of(wrong, it) > sum(it["stakes"]) for it in self.sets)
+        is_near = number in wrong or bool(wrong) and self.is_follower(number)
+        return self.is_clock and (is_near or has_third)
+
     def was_troubled(self, node, start, end, kinds=None):
         return any(
             began <= end and start <= ended + RECOVER_SECONDS and kind in (kinds or [kind])
@@ -234,6 +273,33 @@ class World:
 
     def on_cut_ends(self, record, _):
         next(it for it in self.cuts if it[1:] == [float("inf"), record["nodes"]])[1] = record["t"]
+
+    def on_links_change(self, record: dict, _: None) -> None:
+        name = record["name"]
+        if record["pairs"]:
+            self.dropped[name] = {tuple(pair) for pair in record["pairs"]}
+            self.mending.discard(name)
+        else:
+            self.mending.add(name)
+            deaf = self.find_deaf()
+            self.deaf_since = {it: at for it, at in self.deaf_since.items() if it in deaf}
+
+    def on_links_changed(self, record: dict, _: None) -> None:
+        if record["is_mended"]:
+            self.mended_at.update(dict.fromkeys(self.dropped.pop(record["name"], ()), record["t"]))
+        else:
+            deaf = self.find_deaf(record["name"])
+            self.deaf_since = dict.fromkeys(deaf, record["t"]) | self.deaf_since
+
+    def find_deaf(self, *names: int) -> set[int]:
+        """The nodes that one of these cuts, or else any cut, keeps from hearing all others."""
+        cuts = [self.dropped[it] for it in {*(names or self.dropped)} - self.mending]
+        numbers = range(len(self.nodes))
+        return {
+            number
+            for number, pairs in itertools.product(numbers, cuts)
+            if all((other, number) in pairs for other in numbers if other != number)
+        }
 
     def on_stopping(self, record: dict, node: Node) -> None:
         node.stops.append([record["t"], float("inf")])
