@@ -775,6 +775,8 @@ fn main() {
     match mode {
         "frame" => frame(g, a),
         "brief" => brief(g, a),
+        "tamper" => tamper(g, a),
+        "aside" => aside(g, a),
         "obey" => obey(g),
         "fuzz" => fuzz(g, a),
         _ => panic!("no such mode"),
@@ -844,6 +846,65 @@ fn brief(g: &mut Gang, a: &[String]) {
         count += 1;
         if count == 1 {
             println!("ready")
+        }
+    }
+}
+
+/// tamper attack|control. Passes the first recipe that it hears to the victims of its input's last line, after 200 headers
+/// that use up their checks. attack: a bit of the block's signature in that recipe is flipped.
+fn tamper(g: &mut Gang, a: &[String]) {
+    let (mut is_done, mut victims) = (false, String::new());
+    while !g.is_over() {
+        g.wait(1);
+        victims = g.lines.try_recv().unwrap_or(victims);
+        for (_, m) in g.heard() {
+            let Message::AnnounceBlob(_, blob) = &m else { continue };
+            let Content::Recipe { block, .. } = *blob.content() else { continue };
+            if std::mem::replace(&mut is_done, true) {
+                continue;
+            }
+            let mut bytes = Vec::new();
+            let stamp = Some(Stamp { number: 0, ticks: 0, urgent: true });
+            Packet { stamp, messages: vec![(0, m.clone())], ..Packet::default() }
+                .encode(&mut bytes);
+            let at = bytes.windows(64).position(|it| it == block.signature.0).unwrap();
+            bytes[at] ^= u8::from(a[0] == "attack");
+            let changed = Packet::decode(bytes.into()).unwrap().messages.remove(0).1;
+            let twin = |n: u64| g.sign(block.slot + 1000 + n, block.commitment);
+            let others = Vec::from_iter((0..203).map(twin));
+            for v in victims.split_whitespace().map(|v| v.parse().unwrap()) {
+                g.p[0].say(v, Message::Headers(vec![block]));
+                for batch in others.chunks(7) {
+                    g.p[0].say(v, Message::Headers(batch.to_vec()))
+                }
+                g.p[0].say(v, changed.clone());
+            }
+            println!("the recipe of slot {} has been passed on", block.slot);
+        }
+    }
+}
+
+/// aside SLOT VICTIM RATE. Says that it is in that slot, and gives the victim so many headers a second, all for a far slot.
+/// Each line of its input adds a root.
+fn aside(g: &mut Gang, a: &[String]) {
+    g.told = a[0].parse().ok();
+    let v = a[1].parse().unwrap();
+    let gap = Duration::from_secs_f64(1.0 / a[2].parse::<f64>().unwrap());
+    let (mut headers, mut due, mut count) = (Vec::new(), Instant::now(), 0);
+    while !g.is_over() {
+        g.wait(1);
+        g.heard();
+        if let Ok(root) = g.lines.try_recv() {
+            let commitment = g.find(&root);
+            headers.push(g.sign(1_000_000, commitment));
+            println!("sent")
+        }
+        while !headers.is_empty() && Instant::now() >= due {
+            (due, count) = (due.max(Instant::now() - ms(500)) + gap, count + 1);
+            let header = headers[if count % 8 == 0 { headers.len() - 1 } else { 0 }];
+            if g.p[0].backlog(v) < 32 {
+                g.say(v, Message::Headers(vec![header]))
+            }
         }
     }
 }
