@@ -34,6 +34,7 @@ def draw(seed: int) -> dict[str, Any]:
     # Its key is then asked to sign its slot again.
     add(9, "set_up_again", node=7, seconds=0)
     add(14, "calm")
+    add(15, "drain_all", nodes=[victims[41]])
     first_set = {"slot": 0, "members": everyone, "stakes": [1] * VALIDATORS, "turns": "listed"}
     network = {
         "kind": "told",
@@ -42,7 +43,7 @@ def draw(seed: int) -> dict[str, Any]:
         "rounds": 1,
         "retained": 100,
         "retention": 100,
-        "heights": 15,
+        "heights": 16,
         "first_height": 1,
         "validators": VALIDATORS,
         "upstreams": [],
