@@ -67,6 +67,7 @@ mod log;
 #[cfg(feature = "metrics")]
 mod metrics;
 mod permissions;
+mod places;
 mod prints;
 mod publication;
 mod random;

@@ -8,11 +8,12 @@
 use std::sync::Arc;
 
 use swell_codec::Root;
+use swell_types::wire::grants::GrantFile;
 use swell_types::wire::signing::Beacon;
 use swell_types::wire::{Packet, Run};
 use swell_types::{Answer, Epoch, Event, PeerId, PublicKey, Slot, Span, Time};
 
-use crate::{Swarm, custody, live};
+use crate::{Swarm, custody, live, signing};
 
 /// A [`Swarm`], or something wrapped around one.
 ///
@@ -73,6 +74,8 @@ pub enum Input {
     },
     /// The spans on the disk may lack headers of this slot and of earlier ones, as after an [`Output::Missed`].
     Missed(Slot),
+    /// What the disk says of [`Output::Grants`].
+    Grants(signing::GrantNews),
 }
 
 impl From<live::Input> for Input {
@@ -105,6 +108,8 @@ pub enum Output {
     Witnessed(Vec<Span>),
     /// Keep that those spans may lack headers of this slot, and of earlier ones.
     Missed(Slot),
+    /// Sync this file, and then answer with [`Saved`](signing::GrantNews::Saved).
+    Grants(Box<GrantFile>),
     /// Send a beacon to this peer, outside its link.
     Beacon(PeerId, Box<Beacon>),
     /// As [`custody::Output::Spare`].

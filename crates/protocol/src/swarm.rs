@@ -46,6 +46,11 @@ impl Swarm {
         self.custody.keeper().promise()
     }
 
+    /// The grants that the disk must be given if the process is to stop now.
+    pub fn final_grants(&self) -> Option<Box<swell_types::wire::grants::GrantFile>> {
+        self.signer.final_grants(self.live.members())
+    }
+
     fn on_chain(&mut self, has_changed: bool) {
         if has_changed {
             self.custody.on_chain(self.now, self.live.members());
@@ -72,6 +77,7 @@ impl Swarm {
             } else if std::mem::take(&mut has_ticked) {
                 let standby = custody::Input::Standby(self.is_standby());
                 self.custody.handle(self.now, self.live.members(), standby);
+                self.signer.on_partitioned(self.custody.view().is_partitioned);
                 self.release_items();
             } else {
                 return;
@@ -148,6 +154,7 @@ impl Swarm {
             signing::Output::Twin => self.custody.on_twin(self.now, self.live.members()),
             signing::Output::Witnessed(spans) => self.outputs.push_back(Output::Witnessed(spans)),
             signing::Output::Missed(slot) => self.outputs.push_back(Output::Missed(slot)),
+            signing::Output::Grants(file) => self.outputs.push_back(Output::Grants(file)),
             signing::Output::Beacon(peer, beacon) => {
                 self.outputs.push_back(Output::Beacon(peer, beacon))
             }
@@ -165,6 +172,10 @@ impl Engine for Swarm {
             }
             Input::Live(input @ live::Input::Publish(slot, _)) if self.has_forgotten_turn(slot) => {
                 self.handle(now, Input::Proposer(slot, self.key()));
+                self.live.handle(now, input);
+            }
+            Input::Live(input @ live::Input::Publishing { slot, .. }) => {
+                self.signer.on_publishing(now, self.live.members(), slot);
                 self.live.handle(now, input);
             }
             Input::Live(input) => self.live.handle(now, input),
@@ -197,6 +208,7 @@ impl Engine for Swarm {
                 self.signer.on_beacon(now, self.live.members(), peer, beacon.as_deref());
             }
             Input::Missed(slot) => self.signer.on_missed(slot),
+            Input::Grants(news) => self.signer.on_grant_news(now, self.live.members(), &news),
             Input::Witnessed { spans, is_unread } => {
                 self.signer.on_read(self.live.members(), &spans, is_unread);
             }

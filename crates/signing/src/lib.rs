@@ -7,29 +7,33 @@
 //! | module | job |
 //! |---|---|
 //! | `signer` | the rule |
+//! | `grants` | gives a key to one process at a time, and each slot to one at most |
 //! | `inquiry` | asks peers what this key has signed, after every start |
 //! | `start` | gives up the slots that an earlier process could have signed by the clock |
-//! | `twins` | decides which of two processes with one key signs |
-//! | `voters`, `votes` | leave each slot to one of those processes at most |
+//! | `twins` | decides which of two processes with one key asks for it |
 //! | `witness` | answers and relays other validators' questions |
 //! | `records` | what every key has signed, in bounded space |
 
+mod grants;
 mod inquiry;
 mod records;
 mod signer;
 mod slots;
 mod start;
 mod twins;
-mod voters;
-mod votes;
 mod witness;
 
 use std::collections::{BTreeSet, VecDeque};
 
 use swell_types::seam::Command;
+use swell_types::wire::grants::GrantFile;
 use swell_types::wire::signing::{Beacon, Signing};
 use swell_types::{Config, Membership, PeerId, Slot, Span, Time};
 
+use crate::grants::claimant::Claimant;
+
+pub use grants::grantor::GrantNews;
+pub use grants::{LEASE, REVOCATION};
 pub use signer::Signer;
 pub use twins::{BEACON_GAP, TAKEOVER_SILENCE};
 
@@ -42,6 +46,8 @@ pub enum Output {
     Witnessed(Vec<Span>),
     /// Keep on disk that those spans may lack headers of this slot, and of earlier ones. It replaces the last such slot.
     Missed(Slot),
+    /// Sync this file, and then answer with [`GrantNews::Saved`].
+    Grants(Box<GrantFile>),
     /// Give this beacon to a peer, which passes it to any other process with this node's key.
     Beacon(PeerId, Box<Beacon>),
     /// Another process with this key may have confirmed blocks, which custody must now look for.
@@ -55,12 +61,21 @@ struct Cx<'a> {
     members: &'a Membership,
     /// The validators to which this node has a link.
     linked: &'a BTreeSet<PeerId>,
+    claimant: &'a mut Claimant,
     outputs: &'a mut VecDeque<Output>,
 }
 
 impl Cx<'_> {
     fn command(&mut self, command: Command) {
         self.outputs.push_back(Output::Live(command));
+    }
+
+    /// Asks a linked validator what this key has signed, and for its grant.
+    fn ask(&mut self, peer: PeerId, nonce: [u8; 16]) {
+        if let Some(claim) = self.claimant.on_ask(peer, self.members.slot()) {
+            self.send(peer, Signing::Claim { claim });
+        }
+        self.send(peer, Signing::Ask { nonce });
     }
 
     fn send(&mut self, peer: PeerId, message: Signing) {

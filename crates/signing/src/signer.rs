@@ -1,5 +1,7 @@
 //! The signing rule, and the state of the process that applies it.
 
+mod election;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rand::{Rng, SeedableRng};
@@ -7,18 +9,21 @@ use rand_chacha::ChaCha12Rng;
 use swell_codec::Root;
 use swell_types::seam::{Command, Links, Report, Standing};
 use swell_types::wire::Control;
-use swell_types::wire::signing::{Beacon, Continuity, Moment, Presence, Rank, Signing, Testimony};
+use swell_types::wire::grants::GrantFile;
+use swell_types::wire::signing::{Continuity, Signing, Testimony};
 use swell_types::{
     Checked, ClaimKey, Config, FollowerId, Header, Membership, PeerId, PublishError, Slot, Span,
     Time,
 };
 
+use crate::grants::Grants;
+use crate::grants::claimant::Claimant;
+use crate::grants::grantor::GrantNews;
 use crate::inquiry::Inquiry;
-use crate::slots::{coming_turns, could_sign};
+use crate::slots::{coming_turns, could_sign, is_guessed, near_turns};
 use crate::start::Start;
-use crate::twins::{self, Echoes, Heartbeat, LEASE, LONGEST_PAUSE, Reaction, TAKEOVER_SILENCE};
-use crate::votes::Votes;
-use crate::witness::{OPEN_GAP, Witness};
+use crate::twins::{self, Echoes, Heartbeat, LEASE, LONGEST_PAUSE, TAKEOVER_SILENCE};
+use crate::witness::Witness;
 use crate::{Cx, Output};
 
 /// The roots of this many of the key's own slots are remembered, which is more than any retention has heights.
@@ -39,9 +44,11 @@ pub struct Signer {
     /// Present once this process has heard of a twin.
     heartbeat: Option<Heartbeat>,
     echoes: Echoes,
-    votes: Votes,
+    claimant: Claimant,
+    grants: Grants,
     start: Start,
     is_spare: bool,
+    has_held_grants: bool,
     /// True until this process has been ready, or has found a signature that its disk does not know.
     is_new: bool,
     standing: Standing,
@@ -70,31 +77,38 @@ macro_rules! cx {
             config: &$signer.config,
             members: $members,
             linked: &$signer.linked,
+            claimant: &mut $signer.claimant,
             outputs: &mut $signer.outputs,
         }
     };
 }
+use cx;
 
 impl Signer {
     /// A signer that has yet to ask its peers. `config.seed` must differ in every process.
     pub fn new(config: Config, members: &Membership, now: Time) -> Self {
         let mut rng = ChaCha12Rng::from_seed(blake3::derive_key("swell 1 signer", &config.seed));
+        let (random, process): ([u8; 16], [u8; 16]) = (rng.random(), rng.random());
+        let claimant = Claimant::new(twins::id_of(process), &config);
+        let nonce = claimant.holder.nonce(random);
         let state = match config.upstreams.is_empty() {
-            true => State::Inquiring(Inquiry::new(now, members, rng.random()).into()),
+            true => State::Inquiring(Inquiry::new(now, members, nonce).into()),
             false => State::Follower,
         };
         Self {
             config,
-            process: rng.random(),
+            process,
             rng,
             state,
             inquired_at: now,
             ran_at: now,
             heartbeat: None,
             echoes: Echoes::default(),
-            votes: Votes::default(),
+            claimant,
+            grants: Grants::new(now, nonce),
             start: Start::new(now, members),
             is_spare: false,
+            has_held_grants: false,
             is_new: true,
             standing: Standing::default(),
             own: BTreeMap::new(),
@@ -120,7 +134,7 @@ impl Signer {
             return Err(PublishError::Standby);
         }
         let may_sign = self.will_sign(now, members, slot)
-            && (signed.is_some() || self.votes.give(slot, members));
+            && (signed.is_some() || self.grants.has_votes(slot, members));
         may_sign.then_some(()).ok_or(PublishError::CatchingUp)
     }
 
@@ -129,21 +143,38 @@ impl Signer {
         let is_in_step = !self.standing.is_behind && !self.standing.is_outvoted;
         let is_free = self.inquiry(now).is_some_and(|inquiry| match self.signed(slot) {
             Some(_) => inquiry.is_over(),
-            None => inquiry.clears(slot, members) && !self.withholds(inquiry, members, slot),
+            None => {
+                self.grants.are_held(now, slot, members) && !self.withholds(inquiry, members, slot)
+            }
         });
         is_in_step && members.has_set(slot) && !members.is_in_unknown_set(slot) && is_free
     }
 
     /// True if a slot has a block, or another process may have signed one that no peer has shown.
     pub fn is_used(&self, members: &Membership, slot: Slot) -> bool {
-        self.signed(slot).is_some()
-            || (could_sign(members.slot(), slot, members)
-                && matches!(&self.state, State::Inquiring(it) if self.withholds(it, members, slot)))
+        let is_lost = |inquiry: &Inquiry| match self.is_informed(inquiry, members, slot) {
+            true => self.withholds(inquiry, members, slot),
+            false => {
+                could_sign(members.slot(), slot, members)
+                    && self.start.withholds(slot, inquiry, members, &self.config)
+            }
+        };
+        self.signed(slot).is_some() || matches!(&self.state, State::Inquiring(it) if is_lost(it))
     }
 
+    /// True if this process has the evidence and the grants by which to judge the slots of a set.
+    fn is_informed(&self, inquiry: &Inquiry, members: &Membership, slot: Slot) -> bool {
+        inquiry.has_verdict(slot, members) && self.grants.are_held(self.ran_at, slot, members)
+    }
+
+    /// True unless it is known that no other process has signed `slot`.
     fn withholds(&self, inquiry: &Inquiry, members: &Membership, slot: Slot) -> bool {
-        self.start.withholds(slot, inquiry, members, &self.config)
-            || !self.votes.will_give(slot, members)
+        let has_heard_all =
+            || members.epoch_of(slot).is_some_and(|it| inquiry.has_heard_all(it, members));
+        let is_free = self.grants.leave_free(slot, false, members)
+            || (has_heard_all() && self.grants.leave_free(slot, true, members));
+        !(is_free && inquiry.clears(slot, members))
+            || self.start.withholds(slot, inquiry, members, &self.config)
     }
 
     /// The inquiry, unless a pause or an outage has made its evidence stale.
@@ -164,13 +195,15 @@ impl Signer {
         self.inquiry(now).is_some_and(Inquiry::is_over)
     }
 
-    /// True once this process [has its evidence](Self::has_evidence), and its voters if it needs them. By the clock it
+    /// True once this process [has its evidence](Self::has_evidence), and its grants. By the clock it
     /// also waits until the turns that it withholds have passed. A chain that tells its slots may be waiting for this node.
     pub fn is_ready(&self, now: Time, members: &Membership) -> bool {
         let Some(inquiry) = self.inquiry(now) else { return matches!(self.state, State::Follower) };
         let is_lost = |slot| self.signed(slot).is_none() && self.withholds(inquiry, members, slot);
+        let is_outside = members.current_epoch().find(&members.key()).is_none();
         inquiry.is_over()
-            && self.votes.are_held(members)
+            && (is_outside || inquiry.has_verdict(members.slot(), members) || is_guessed(members))
+            && self.grants.suffice(now, members)
             && !(members.follows_clock()
                 && self.withholds(inquiry, members, members.slot())
                 && coming_turns(members).any(is_lost))
@@ -200,14 +233,14 @@ impl Signer {
         match report {
             &Report::LinkUp(peer) if FollowerId::of(peer).is_none() => {
                 self.linked.insert(peer);
-                self.votes.on_link(peer, members);
+                self.on_link(now, members, peer);
                 if let State::Inquiring(inquiry) = &mut self.state {
                     inquiry.on_link_up(cx!(self, now, members), peer);
                 }
             }
             &Report::LinkDown(peer) => {
                 self.linked.remove(&peer);
-                self.votes.on_link(peer, members);
+                self.on_link(now, members, peer);
             }
             Report::Tick(links) => self.on_tick(now, members, links),
             Report::Header(header) => self.on_header(now, members, **header),
@@ -219,6 +252,12 @@ impl Signer {
             }
             _ => {}
         }
+    }
+
+    fn on_link(&mut self, now: Time, members: &Membership, peer: PeerId) {
+        self.claimant.on_link(peer);
+        self.grants.on_link(peer, members);
+        self.witness.grantor.on_link(now, peer);
     }
 
     /// Begins a new inquiry if a twin may have signed: after a pause or an outage, and when a lease has run out.
@@ -234,10 +273,12 @@ impl Signer {
             _ => {}
         }
         self.ran_at = now;
+        self.witness.grantor.authority = self.grants.authority(now, self.is_spare, members);
     }
 
     fn inquire(&mut self, now: Time, members: &Membership) {
-        let mut inquiry = Inquiry::new(now, members, self.rng.random());
+        let nonce = self.claimant.holder.nonce(self.rng.random());
+        let mut inquiry = Inquiry::new(now, members, nonce);
         let is_unheard = self.heartbeat.as_ref().is_some_and(|it| it.has_lapsed(now));
         inquiry.needs = match &self.state {
             State::Inquiring(last) if last.is_alone() => Continuity::None,
@@ -250,7 +291,7 @@ impl Signer {
             _ => Continuity::Linked,
         };
         if let State::Inquiring(last) = &self.state
-            && self.votes.are_needed()
+            && self.claimant.needs_votes
         {
             inquiry.follow(last, members);
         }
@@ -259,8 +300,8 @@ impl Signer {
         if self.heartbeat.is_some() {
             self.outputs.push_back(Output::Twin);
             self.witness.on_replaceable(self.ran_at + TAKEOVER_SILENCE);
-            self.votes.on_absence();
         }
+        self.grants.on_absence(nonce);
         self.review(now, members);
     }
 
@@ -271,16 +312,36 @@ impl Signer {
             !own.contains_key(slot) && start.withholds(*slot, inquiry, members, &self.config)
         };
         let can_be_freed = start.is_recent(members) && start.awaits_everybody();
-        let turn = can_be_freed.then(|| coming_turns(members).find(is_lost)).flatten();
         let cx = cx!(self, now, members);
+        let grants = &mut self.grants;
+        grants.update_voters(cx);
+        let awaits_all = |&slot: &Slot| {
+            !grants.leave_free(slot, false, members) && grants.leave_free(slot, true, members)
+        };
+        let turn = can_be_freed.then(|| near_turns(members).find(is_lost)).flatten();
+        let turn = turn.or_else(|| coming_turns(members).next().filter(awaits_all));
         inquiry.review(cx, !self.witness.records.is_empty(), turn);
         start.review(inquiry, members);
-        self.votes.ask(cx, |slot| own.contains_key(&slot));
+        grants.sampled.is_disk_stale = start.is_disk_stale();
+        grants.sampled.review(now, members, inquiry.is_over());
+        grants.ask_for_votes(cx, |slot| own.contains_key(&slot));
         self.witness.correct_gap(cx, || inquiry.supports_slot(&self.config.seed, members));
         self.is_new &= !inquiry.is_over() || inquiry.is_alone();
-        if inquiry.is_over() && self.votes.are_held(members) {
+        if !grants.suffice(now, members) {
+            return;
+        }
+        if inquiry.has_answers()
+            && !std::mem::replace(&mut self.has_held_grants, true)
+            && grants.follow_twin(cx.claimant.had_twin, members)
+        {
+            self.witness.on_replaceable(Time::ZERO);
+        }
+        self.witness.may_follow_twin = false;
+        if inquiry.is_over() {
             self.is_spare = false;
             inquiry.start().into_iter().for_each(|start| self.witness.on_active(cx, start));
+            cx.claimant.had_twin &=
+                inquiry.start().is_none() || !grants.leave_free(members.slot(), false, members);
         }
     }
 
@@ -289,7 +350,8 @@ impl Signer {
         self.review(now, members);
         if let State::Inquiring(inquiry) = &mut self.state {
             inquiry.reach_out(cx!(self, now, members), links, &mut self.rng);
-            self.votes.on_tick(cx!(self, now, members), links);
+            self.grants.doubted_since = self.witness.grantor.doubted_since.take();
+            self.grants.on_tick(cx!(self, now, members), links, inquiry.start().is_some());
             if let Some(heartbeat) = &mut self.heartbeat {
                 heartbeat.on_tick(cx!(self, now, members), links, &mut self.rng);
             }
@@ -300,6 +362,8 @@ impl Signer {
         let (cx, missed) = (cx!(self, now, members), message.missed());
         match message {
             Signing::Ask { nonce } => self.witness.on_ask(cx, peer, *nonce),
+            Signing::Claim { claim } => self.witness.grantor.on_claim(cx, peer, claim),
+            Signing::Terms { terms } => self.grants.on_terms(now, members, peer, *terms),
             Signing::AskFor { nonce, subject } => {
                 self.witness.on_ask_for(cx, peer, *subject, *nonce);
             }
@@ -324,8 +388,9 @@ impl Signer {
             }
             Signing::Answer { testimony } | Signing::GapAnswer { testimony, .. } => {
                 self.heartbeat.iter_mut().for_each(|it| it.on_answer(testimony.nonce));
+                self.claimant.on_answer(peer);
                 if matches!(self.state, State::Inquiring(_)) {
-                    self.votes.on_answer(peer, testimony, members);
+                    self.grants.on_answer(now, members, peer, testimony);
                 }
                 if let State::Inquiring(inquiry) = &mut self.state
                     && inquiry.take_question(peer, peer, testimony.nonce)
@@ -379,82 +444,6 @@ impl Signer {
         self.review(now, members);
     }
 
-    /// A peer asks for this process's beacon, or passes on one that it says is a twin's.
-    pub fn on_beacon(
-        &mut self,
-        now: Time,
-        members: &Membership,
-        peer: PeerId,
-        twin: Option<&Beacon>,
-    ) {
-        let is_forged = |it: &Beacon| !it.is_signed_by(&self.config.chain, &members.key());
-        if matches!(self.state, State::Follower) || twin.is_some_and(is_forged) {
-            return;
-        }
-        self.wake(now, members);
-        let sent = Moment { process: self.process, nanos: now.as_nanos() };
-        let rank = match self.state {
-            State::Standby { .. } => Rank::Standby,
-            _ if self.has_evidence(now) => Rank::Active,
-            _ => Rank::Starting,
-        };
-        let twin = twin.map(|beacon| &beacon.presence);
-        if twin.is_some_and(|twin| twin.sent.process != self.process) {
-            self.heartbeat.get_or_insert_with(|| Heartbeat::new(now));
-        }
-        // Only an echo shows that a twin lives. Any peer could repeat a beacon of an earlier process.
-        if twin.is_some_and(|twin| twins::is_echo_of(twin, self.process)) {
-            self.votes.on_twin(members);
-        }
-        let gives_way = self.votes.gives_way(now);
-        let react = |twin| match gives_way {
-            true => twins::give_way(sent, self.inquired_at, twin),
-            false => twins::react(sent, rank, self.inquired_at, twin),
-        };
-        let reply = match twin.map_or(Reaction::Reply, react) {
-            Reaction::Ignore => None,
-            Reaction::Reply => Some(rank),
-            Reaction::Inquire => {
-                self.on_active_twin(now);
-                self.inquire(now, members);
-                None
-            }
-            Reaction::Yield(until) => {
-                self.stand_by(now, until);
-                let is_due = twin.is_some_and(|twin| self.echoes.take(twin.sent.process));
-                // A winner must know that the loser has been signing.
-                is_due.then_some(if rank == Rank::Active && !gives_way {
-                    rank
-                } else {
-                    Rank::Standby
-                })
-            }
-        };
-        if let Some(rank) = reply {
-            let presence = Presence { sent, rank, echo: twin.map(|twin| twin.sent) };
-            let beacon = Beacon::sign(&self.config.chain, &self.config.key, presence);
-            self.outputs.push_back(Output::Beacon(peer, beacon.into()));
-        }
-    }
-
-    /// A twin may have signed any slot so far, and may have signed receipts for others' blocks.
-    fn on_active_twin(&mut self, now: Time) {
-        self.votes.forfeit();
-        self.witness.on_replaceable(now);
-    }
-
-    fn stand_by(&mut self, now: Time, lease_end: Time) {
-        self.on_active_twin(now);
-        self.is_spare = true;
-        if let State::Standby { until } = &mut self.state {
-            *until = lease_end.max(*until);
-        } else {
-            self.state = State::Standby { until: lease_end };
-            self.echoes = Echoes::default();
-            self.outputs.push_back(Output::Missed(OPEN_GAP));
-        }
-    }
-
     /// Takes each header that custody passes to the live path: from the disk, a list or a reply.
     pub fn on_header(&mut self, now: Time, members: &Membership, header: Checked<Header>) {
         if matches!(self.state, State::Follower) {
@@ -482,7 +471,6 @@ impl Signer {
         let mut held = members.expired_since(0).iter().chain(members.epochs());
         self.config.has_had_peers |= held
             .any(|epoch| epoch.first_slot() <= members.slot() && members.count_others(epoch) > 0);
-        self.votes.on_chain(members);
         self.witness.on_chain(cx!(self, now, members));
         self.wake(now, members);
         self.review(now, members);
@@ -498,6 +486,32 @@ impl Signer {
         spans.iter().for_each(|&span| self.witness.records.insert(span, members.slot()));
         self.witness.has_unread_records = is_unread;
         self.witness.has_restarted |= !spans.is_empty();
+    }
+
+    /// Takes what the disk says of [`Output::Grants`].
+    pub fn on_grant_news(&mut self, now: Time, members: &Membership, news: &GrantNews) {
+        self.witness.grantor.on_news(news);
+        match news {
+            GrantNews::Read(Some(file)) => {
+                self.claimant.on_read(file);
+                self.start.follows_stop |= file.is_final;
+                self.witness.may_follow_twin = self.claimant.had_twin && !self.has_held_grants;
+            }
+            GrantNews::Saved => self.witness.answer_due(cx!(self, now, members)),
+            GrantNews::Read(None) | GrantNews::Unread => {}
+        }
+    }
+
+    /// Must come before anything is signed for `slot`: a block, or the slices of a stream.
+    pub fn on_publishing(&mut self, now: Time, members: &Membership, slot: Slot) {
+        if self.will_sign(now, members, slot) {
+            self.claimant.last_used = self.claimant.last_used.max(Some(slot));
+        }
+    }
+
+    /// True while this node's contacts show it no quorum.
+    pub fn on_partitioned(&mut self, is_partitioned: bool) {
+        self.grants.sampled.is_partitioned = is_partitioned;
     }
 
     /// Takes what the disk has of [`Output::Missed`].
@@ -518,6 +532,14 @@ impl Signer {
     /// The spans that must be written if the process is to stop now.
     pub fn unsaved_spans(&self) -> Option<Vec<Span>> {
         self.witness.records.unsaved()
+    }
+
+    /// The grants that must be written then.
+    pub fn final_grants(&self, members: &Membership) -> Option<Box<GrantFile>> {
+        let State::Inquiring(inquiry) = &self.state else { return None };
+        let oldest = members.calendar().before(members.slot(), members.leeway() - 1);
+        let is_final = !self.start.withholds(oldest, inquiry, members, &self.config);
+        self.witness.grantor.file(&self.claimant, is_final)
     }
 
     /// The next thing to do.

@@ -7,6 +7,12 @@ pub(crate) fn is_guessed(members: &Membership) -> bool {
     !members.follows_clock() && members.time_into_slot(Time::NEVER).is_none()
 }
 
+/// True if a slot that the chain is said to have reached must have been false. A chain that tells its slots may be replaying.
+pub(crate) fn is_false(slot: Slot, members: &Membership) -> bool {
+    let earliest = if members.follows_clock() { slot } else { members.calendar().oldest(slot) };
+    earliest > *members.live_slots().end()
+}
+
 /// True if a node in the slot `start`, or an earlier one, may have signed `slot`. A block can be signed
 /// early: for one of the next rounds, or for the first round of one of the next heights.
 pub(crate) fn could_sign(start: Slot, slot: Slot, members: &Membership) -> bool {

@@ -2,12 +2,13 @@
 //!
 //! A quorum shows every block that has a certificate. But the last block of a process that died may have reached
 //! one peer, or none, and a restored disk looks sound. The clock bounds that block's slot, and the chain passes
-//! the bound by itself. So a start gives up those slots, whatever a quorum says. It keeps them in two cases:
+//! the bound by itself. So a start gives up those slots, whatever a quorum says. It keeps them in three cases:
 //!
+//! - The disk is as a process left it at its stop. In a small set the [grants](crate::grants) show any later process.
 //! - Every other validator has answered, and nothing shows that the disk is old or emptied.
 //! - The chain is [being launched](Inquiry::is_launch). Its first block could not be signed otherwise.
 
-use swell_types::{Config, Membership, Slot, Time};
+use swell_types::{Config, Membership, Slot, Time, quorum};
 
 use crate::inquiry::Inquiry;
 use crate::slots::could_sign;
@@ -23,6 +24,8 @@ pub(crate) struct Start {
     is_disk_stale: bool,
     /// True once every validator has answered. Later answers may show what has been signed since the start.
     has_heard_all: bool,
+    /// True if the disk is no copy that was taken while its last process ran.
+    pub follows_stop: bool,
 }
 
 impl Start {
@@ -33,12 +36,17 @@ impl Start {
             is_launch: None,
             is_disk_stale: false,
             has_heard_all: false,
+            follows_stop: false,
         }
     }
 
     /// A witness has shown a later signature than the disk has, or the disk is new and the chain is not.
     pub fn on_stale_disk(&mut self) {
         self.is_disk_stale |= !self.has_heard_all;
+    }
+
+    pub fn is_disk_stale(&self) -> bool {
+        self.is_disk_stale
     }
 
     /// Takes in what the inquiry has found, and a clock that was wrong at the start.
@@ -68,7 +76,9 @@ impl Start {
             members.epoch_of(slot).is_some_and(|epoch| match members.count_others(epoch) {
                 // Former peers may know of a signature, and cannot be asked.
                 0 => !config.has_had_peers,
-                _ => !self.is_disk_stale && inquiry.has_heard_all(epoch, members),
+                _ if self.is_disk_stale => false,
+                _ if self.follows_stop && !quorum::is_large(epoch) => true,
+                _ => inquiry.has_heard_all(epoch, members),
             })
         };
         members.follows_clock()

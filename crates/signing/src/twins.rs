@@ -16,7 +16,8 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use swell_types::Time;
 use swell_types::seam::Links;
-use swell_types::wire::signing::{Moment, Presence, Rank, Signing};
+use swell_types::wire::grants::ProcessId;
+use swell_types::wire::signing::{Moment, Presence, Rank};
 
 use crate::Cx;
 
@@ -55,12 +56,12 @@ impl Heartbeat {
     }
 
     pub fn on_tick(&mut self, cx: &mut Cx, links: &Links, rng: &mut impl Rng) {
-        let nonce = rng.random();
+        let nonce = cx.claimant.holder.nonce(rng.random());
         self.asked.retain(|&(_, at)| cx.now - at < HEARTBEAT_LEASE);
         self.asked.push_back((nonce, cx.now));
         let live = links.all.iter().filter(|link| link.is_live && cx.linked.contains(&link.peer));
         for link in live.choose_multiple(rng, HEARTBEAT_PEERS) {
-            cx.send(link.peer, Signing::Ask { nonce });
+            cx.ask(link.peer, nonce);
         }
     }
 
@@ -86,6 +87,11 @@ impl Echoes {
         // Any of them may be lost, and the peers' allowances do not pay for a reply to each.
         count <= FIRST_ECHOES || count.is_multiple_of(ECHO_INTERVAL)
     }
+}
+
+/// What grants call the process that beacons call so.
+pub(crate) fn id_of(process: [u8; 16]) -> ProcessId {
+    *process.first_chunk().expect("it is the shorter")
 }
 
 /// True if this beacon is another process's, and answers one of `process`'s.

@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use swell_types::seam::Links;
 use swell_types::wire::List;
+use swell_types::wire::grants::Terms;
 use swell_types::wire::signing::{Continuity, MAX_RELAYED, Signing, Testimony};
 use swell_types::{PeerId, PublicKey, Slot, Time};
 
 use crate::Cx;
+use crate::grants::grantor::Grantor;
+use crate::grants::votes::VOTE_NONCE;
 use crate::records::Records;
 use crate::slots::is_guessed;
-use crate::votes::VOTE_NONCE;
 
 /// On the disk, this is the end of a gap that lasts until a process is next active.
 pub(crate) const OPEN_GAP: Slot = Slot::MAX;
@@ -30,6 +32,9 @@ const TAKEOVER_GAP: Duration = Duration::from_secs(6);
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Witness {
     pub records: Records,
+    pub grantor: Grantor,
+    /// True until this process knows whether a twin has been the witness since its disk was last used.
+    pub may_follow_twin: bool,
     /// When this process started, or last left standby.
     pub running_since: Time,
     /// True if the disk had records from an earlier process.
@@ -58,7 +63,7 @@ struct Question {
 
 impl Witness {
     pub fn new(now: Time) -> Self {
-        Self { running_since: now, ..Self::default() }
+        Self { running_since: now, grantor: Grantor::new(now), ..Self::default() }
     }
 
     /// Answers a linked validator's question about its own key.
@@ -66,20 +71,35 @@ impl Witness {
         if nonce == VOTE_NONCE && !cx.members.follows_clock() {
             self.voted_in.insert(peer, cx.members.slot());
         }
-        self.answer(cx, peer, nonce);
+        if let Some(terms) = self.grantor.on_ask(cx, peer, nonce) {
+            self.answer(cx, peer, nonce, terms);
+        }
+        self.grantor.save(cx);
+    }
+
+    /// Answers the questions that have waited for the disk.
+    pub fn answer_due(&mut self, cx: &mut Cx) {
+        for (peer, nonce) in self.grantor.take_due(cx.now) {
+            self.answer_now(cx, peer, nonce);
+        }
+        self.grantor.save(cx);
+    }
+
+    fn answer_now(&mut self, cx: &mut Cx, peer: PeerId, nonce: [u8; 16]) {
+        if let Some(terms) = self.grantor.terms(cx, peer) {
+            self.answer(cx, peer, nonce, terms);
+        }
     }
 
     /// Votes once more in a new slot, since the asker may have been told of it first.
     pub fn on_chain(&mut self, cx: &mut Cx) {
         let passed = self.voted_in.extract_if(.., |_, slot| *slot != cx.members.slot());
         for (peer, _) in Vec::from_iter(passed) {
-            if cx.linked.contains(&peer) {
-                self.answer(cx, peer, VOTE_NONCE);
-            }
+            self.answer_now(cx, peer, VOTE_NONCE);
         }
     }
 
-    fn answer(&self, cx: &mut Cx, peer: PeerId, nonce: [u8; 16]) {
+    fn answer(&self, cx: &mut Cx, peer: PeerId, nonce: [u8; 16], terms: Terms) {
         // Before its restart, this node may have given a twin later slots than the one that it guesses.
         let is_too_early = nonce == VOTE_NONCE && is_guessed(cx.members);
         if let Some(subject) = cx.members.key_of(peer).filter(|_| !is_too_early) {
@@ -88,6 +108,9 @@ impl Witness {
                 Some(missed) => Signing::GapAnswer { testimony, missed },
                 None => Signing::Answer { testimony },
             };
+            if terms != Terms::default() {
+                cx.send(peer, Signing::Terms { terms });
+            }
             cx.send(peer, answer);
         }
     }
@@ -130,6 +153,7 @@ impl Witness {
     fn is_complete(&self, cx: &Cx) -> bool {
         !self.has_unread_records
             && !self.has_unread_custody
+            && !self.may_follow_twin
             && self.replaced_at.is_none_or(|at| cx.now < at)
     }
 
@@ -225,6 +249,7 @@ impl Witness {
         for link in links.all.iter().filter(|link| link.is_live) {
             self.link_times.entry(link.peer).or_insert(cx.now..cx.now).end = cx.now;
         }
+        self.answer_due(cx);
         if !links.arriving.is_empty() {
             self.records.on_arriving_block(cx.now);
         }

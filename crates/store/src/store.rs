@@ -201,6 +201,17 @@ impl Store {
         self.witness.set_missed(slot);
     }
 
+    /// Takes the file of an [`Output::Grants`](swell_protocol::Output::Grants), for the next run of [`Queue::Write`].
+    pub fn note_grants(&self, file: swell_protocol::wire::grants::GrantFile) {
+        self.witness.grants.set(file);
+    }
+
+    /// Writes that file alone, and gives the answer. If that fails, the next run of [`Queue::Write`] tries again.
+    pub fn write_grants(&self) -> Vec<swell_protocol::Input> {
+        self.witness.grants.flush(&*self.disk, &self.seal).ok();
+        self.witness.grants.take_news()
+    }
+
     /// What to ask before signing a header.
     pub fn guard(&self) -> &Guard {
         &self.guard

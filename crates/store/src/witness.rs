@@ -8,6 +8,8 @@
 //! An empty file `traces.gap.SLOT` says that the record may lack headers up to that slot: a twin was the witness
 //! then, or a full disk had to delete them first. The slot is in the name, since a full disk has no room for content.
 
+mod grants;
+
 use std::io;
 use std::sync::Mutex;
 
@@ -26,6 +28,7 @@ const FRAME_SPANS: usize = 12;
 
 #[derive(Default)]
 pub(crate) struct Witness {
+    pub grants: grants::Grants,
     state: Mutex<State>,
     /// The files that may be written, the next one first. It is held across a sync, which `state` must not be.
     turns: Mutex<Vec<&'static str>>,
@@ -54,6 +57,7 @@ struct State {
 impl Witness {
     /// Reads the files: at the start, after a failed read, or in a directory that has replaced ours.
     pub fn read(&self, disk: &dyn Disk, seal: &Seal) {
+        self.grants.read(disk, seal);
         // Nothing is written until what is found is among it.
         locked(&self.turns).clear();
         let (mut spans, mut readable) = (Vec::new(), Vec::new());
@@ -83,22 +87,23 @@ impl Witness {
     }
 
     pub fn trouble(&self) -> Option<String> {
-        locked(&self.state).trouble.clone()
+        self.grants.trouble().or_else(|| locked(&self.state).trouble.clone())
     }
 
     pub fn has_news(&self) -> bool {
-        locked(&self.state).is_news
+        self.grants.has_news() || locked(&self.state).is_news
     }
 
     /// What has been read, once.
     pub fn take_news(&self) -> Vec<Input> {
+        let grants = self.grants.take_news();
         let mut state = locked(&self.state);
         if !std::mem::take(&mut state.is_news) {
-            return Vec::new();
+            return grants;
         }
         let read =
             Input::Witnessed { spans: state.found.clone(), is_unread: state.trouble.is_some() };
-        state.missed.map(Input::Missed).into_iter().chain([read]).collect()
+        state.missed.map(Input::Missed).into_iter().chain([read]).chain(grants).collect()
     }
 
     pub fn set(&self, spans: Vec<Span>) {
@@ -131,8 +136,9 @@ impl Witness {
 
     /// Writes and syncs what is due. If that fails it stays due, for the same file.
     pub fn flush(&self, disk: &dyn Disk, seal: &Seal) -> io::Result<()> {
+        let grants = self.grants.flush(disk, seal);
         let mut turns = locked(&self.turns);
-        self.write_spans(disk, seal, &mut turns).and(self.write_gap(disk))
+        self.write_spans(disk, seal, &mut turns).and(self.write_gap(disk)).and(grants)
     }
 
     /// The new mark is synced before the others go.

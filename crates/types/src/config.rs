@@ -4,6 +4,7 @@ use std::num::NonZeroU64;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use crate::wire::grants::Place;
 use crate::{Calendar, ChainId, LinkRates, PublicKey, SecretKey, Slot};
 
 /// A block of slot `s` is kept and served until slot `s + RETAINED_SLOTS` has ended, at least.
@@ -53,6 +54,10 @@ pub struct Config {
     pub earliest_slot: Option<Slot>,
     /// Whether an earlier process has run on this disk.
     pub has_run: bool,
+    /// This process's socket. By default it is like no other process's.
+    pub socket: Place,
+    /// This process's data directory, likewise.
+    pub directory: Place,
     /// True if a validator set that has begun, even one that has expired, has another validator.
     pub has_had_peers: bool,
     /// The keys of a follower's upstreams. Upstream `i` is `PeerId(i)`. A validator has none.
@@ -67,6 +72,8 @@ impl Config {
 
     /// The defaults: 6 s slots, and room for twice a block of 16 MB.
     pub fn new(chain: ChainId, key: SecretKey, seed: [u8; 32]) -> Self {
+        let [a, b, c, d, ..] = blake3::derive_key("swell 1 place", &seed);
+        let place = [a, b, c, d];
         Self {
             chain,
             key,
@@ -83,6 +90,8 @@ impl Config {
             last_recorded: None,
             earliest_slot: None,
             has_run: false,
+            socket: place,
+            directory: place,
             has_had_peers: false,
             upstreams: Vec::new(),
             seed,

@@ -8,6 +8,8 @@ use rand::Rng;
 use swell_codec::{Chunk, Root};
 use swell_node::reserver::Step;
 use swell_protocol::custody::DiskJob;
+use swell_protocol::signing::GrantNews;
+use swell_protocol::wire::grants::GrantFile;
 use swell_protocol::{Config, IndexSet, Input, LinkRates, Slot, Span, Time};
 use swell_store::{Disk as _, GuardError, Options, Queue, Store};
 
@@ -202,6 +204,20 @@ impl Disk {
         match self {
             Self::Real(real) => real.store().witness(spans),
             Self::Sketched(sketch) => sketch.files.witnessed = spans,
+        }
+    }
+
+    /// The sync takes no virtual time. It is part of a start, and no block waits for it.
+    pub fn save_grants(&mut self, file: Box<GrantFile>) -> Vec<Input> {
+        match self {
+            Self::Real(real) => {
+                real.store().note_grants(*file);
+                real.store().write_grants()
+            }
+            Self::Sketched(sketch) => {
+                sketch.files.grants = Some(file);
+                vec![Input::Grants(GrantNews::Saved)]
+            }
         }
     }
 

@@ -60,6 +60,7 @@ impl Impostor {
         kept.truncate(KEPT - 1);
         kept.push_front(beacon);
         let winner = Presence {
+            lease: swell_protocol::wire::grants::Lease::Unused,
             sent: Moment { process: [0; 16], ..sent },
             rank: Rank::Active,
             echo: Some(sent),

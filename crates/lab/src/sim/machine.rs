@@ -141,6 +141,8 @@ impl Machine {
         let restored = self.disk.boot(disk, loses_power, &config, time, &mut self.rng);
         config.remembered = self.disk.remembered();
         config.has_run = self.disk.was_used();
+        // A key has one machine, whose processes follow each other.
+        (config.socket, config.directory) = Default::default();
         config.last_signed = self.disk.last_signed();
         config.last_recorded = self.disk.last_recorded();
         // A node whose chain drives the slots guesses the slot from its disk, until it is told.

@@ -207,6 +207,9 @@ impl Process {
             }
             Output::Witnessed(spans) => parts.disk.witness(spans),
             Output::Missed(slot) => parts.disk.note_missed(slot),
+            Output::Grants(file) => {
+                parts.disk.save_grants(file).into_iter().for_each(|input| self.tell(now, input));
+            }
             Output::Supplied(root, outcome) => {
                 if let Some(supply) = self.supplying.remove(&root) {
                     let error = outcome.err().map(|error| format!("{error:?}"));

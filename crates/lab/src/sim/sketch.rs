@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use swell_codec::{Chunk, Commitment, Encoded, Root};
 use swell_protocol::custody::{DiskJob, DiskNews};
+use swell_protocol::signing::GrantNews;
+use swell_protocol::wire::grants::GrantFile;
 use swell_protocol::{
     Claim, ClaimKey, DiskError, IndexSet, Input, LinkRates, PinRecord, PublicKey, Restored, Save,
     Slot, Span, ToSave,
@@ -60,6 +62,7 @@ pub(super) struct Files {
     is_draining: bool,
     starts: u32,
     pub witnessed: Vec<Span>,
+    pub grants: Option<Box<GrantFile>>,
     pub rates: Option<LinkRates>,
     pub told: Option<Slot>,
 }
@@ -97,8 +100,9 @@ impl Sketch {
             DiskNews::Pins(files.pins.clone()),
         ]);
         let witnessed = Input::Witnessed { spans: files.witnessed.clone(), is_unread: false };
+        let grants = Input::Grants(GrantNews::Read(files.grants.clone()));
         let last = files.entries.values().map(Entry::restored).chain([DiskNews::Unread(false)]);
-        first.map(Input::from).chain([witnessed]).chain(last.map(Input::from)).collect()
+        first.map(Input::from).chain([witnessed, grants]).chain(last.map(Input::from)).collect()
     }
 
     pub fn was_used(&self) -> bool {

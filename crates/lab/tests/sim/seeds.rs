@@ -29,8 +29,7 @@ fn three_hundred_seeds_break_no_promise_and_test_them_all() {
 fn five_hundred_wide_seeds_break_no_promise_and_test_them_all() {
     let report = |seed, verdicts: &_| eprintln!("seed {seed}:\n{verdicts}");
     let findings = search(2_000_000..2_000_500, rayon::current_num_threads().min(8), report);
-    // A known issue: a restarted proposer loses its turn beside a lying joiner.
-    assert_eq!(findings.failed, [2_000_357]);
+    assert_eq!(findings.failed, [0; 0]);
     assert!(findings.ran >= 470, "only {} seeds could be run", findings.ran);
     for (predicate, seeds) in findings.exercised {
         assert!(seeds > 0, "no seed put {predicate} to the test");

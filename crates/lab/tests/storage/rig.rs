@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use swell_codec::{Commitment, Encoded, Root};
 use swell_protocol::custody::{self, DiskJob, DiskNews};
+use swell_protocol::signing::GrantNews;
 use swell_protocol::{
     ChainId, Claim, ClaimKey, DiskError, Header, IndexSet, Input, PinRecord, PublicKey, Save,
     SecretKey, Slot, Span, Time, ToSave,
@@ -25,6 +26,7 @@ pub struct Heard {
     pub spans: Vec<Span>,
     pub has_unread_spans: bool,
     pub missed: Option<Slot>,
+    pub grants: Option<GrantNews>,
     pub is_unread: bool,
     pub are_pins_saved: bool,
     pub pins: Vec<(PublicKey, PinRecord)>,
@@ -119,6 +121,7 @@ impl Store {
                     (heard.spans, heard.has_unread_spans) = (spans, is_unread);
                 }
                 Input::Missed(slot) => heard.missed = Some(slot),
+                Input::Grants(news) => heard.grants = Some(news),
                 other => panic!("the store has told {other:?}"),
             }
         }

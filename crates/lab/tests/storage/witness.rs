@@ -4,6 +4,9 @@ use std::sync::Arc;
 
 use swell_lab::disk::{FaultyDisk, MemoryDisk, Unsynced};
 use swell_protocol::Header;
+use swell_protocol::signing::GrantNews;
+use swell_protocol::wire::List;
+use swell_protocol::wire::grants::GrantFile;
 use swell_store::Directory;
 
 use crate::{Block, Store, chain, key, open};
@@ -32,6 +35,32 @@ fn a_power_cut_in_a_write_leaves_the_traces_before_it() {
         is_whole = has(1 << 60);
     }
     assert!(is_whole);
+}
+
+#[test]
+fn grants_that_were_called_saved_outlast_any_two_power_cuts() {
+    let file = |number| GrantFile {
+        processes: List(vec![([number; 8], [0; 4])]),
+        has_twin: false,
+        is_final: false,
+        grants: List(Vec::new()),
+    };
+    for (cuts, seed) in (0..64).flat_map(|it| (0..4).map(move |seed| ([it / 8, it % 8], seed))) {
+        let (medium, mut saved) = (MemoryDisk::default(), 0);
+        for (number, changes) in (1..).zip([100, cuts[0], cuts[1], 100]) {
+            let disk = FaultyDisk::new(Arc::new(medium.clone()), Unsynced::Torn(seed));
+            let store = open(&disk);
+            let Some(GrantNews::Read(found)) = store.heard().grants.take() else { panic!() };
+            assert!(found.map_or(0, |it| it.processes.0[0].0[0]) >= saved, "{cuts:?}");
+            disk.cut_power_after(changes);
+            store.note_grants(file(number));
+            store.write();
+            if matches!(store.heard().grants, Some(GrantNews::Saved)) {
+                saved = number;
+            }
+        }
+        assert_eq!(saved, 4);
+    }
 }
 
 #[test]

@@ -63,6 +63,9 @@ impl Live {
         let followers = self.serving.links().map(|(peer, link)| describe(peer, link, false));
         let mut all = Vec::from_iter(validators.chain(upstreams).chain(followers));
         all.sort_unstable_by_key(|link| link.peer);
+        let heard_at = |&peer| Some((peer, links.get(peer)?.heard_at()));
+        let mut heard = Vec::from_iter(links.linked().iter().filter_map(heard_at));
+        heard.sort_unstable();
 
         let is_busy = self.transfers.is_flowing(self.cx.now) || capacity.is_downlink_full();
         let share = if is_busy { BUSY_DIALLING_SHARE } else { DIALLING_SHARE };
@@ -75,6 +78,7 @@ impl Live {
             dial_budget: if self.is_follower() { 0 } else { dials },
             is_capped: self.egress.is_capped(),
             arriving: self.transfers.arriving().chain(self.follower.arriving()).collect(),
+            heard,
         }
     }
 

@@ -17,6 +17,7 @@ use crate::driver::{
 };
 use crate::handle::{BlockingJobs, Node, Shared, StoreRef};
 use crate::items::Stock;
+use crate::places;
 use crate::prints::Settings;
 use crate::random::random_bytes;
 use crate::socket::{Socket, UdpSocket};
@@ -42,6 +43,8 @@ impl Builder {
         config.last_recorded = store.guard().last_recorded();
         let socket = self.socket.map_or_else(|| bind(self.listen), Ok)?;
         let (local_addr, max_block_bytes) = (socket.local_addr(), config.max_block_bytes);
+        config.socket = places::of_socket(local_addr);
+        config.directory = places::of_directory(&self.data_dir);
         let settings = Settings::of(&config, self.genesis_unix_ms);
         let clients = Clients::new(calendar);
 

@@ -110,6 +110,9 @@ impl Driver {
         if let Some(spans) = self.swarm().unsaved_spans() {
             self.store().witness(spans);
         }
+        if let Some(file) = self.swarm().final_grants() {
+            self.store().note_grants(*file);
+        }
         self.disk.submit(self.now.time, DiskJob::Age(Duration::ZERO));
         self.transport.close_all(self.now);
         let mut store = self.disk.store().clone();
@@ -292,6 +295,10 @@ impl Host for Driver {
             }
             Output::Missed(slot) => {
                 self.store().note_missed(slot);
+                self.disk.write();
+            }
+            Output::Grants(file) => {
+                self.store().note_grants(*file);
                 self.disk.write();
             }
             Output::Beacon(peer, beacon) => self.transport.send_beacon(self.now, peer, *beacon),

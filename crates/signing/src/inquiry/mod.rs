@@ -8,8 +8,7 @@
 //! - A large set's [sample](Quorum) can pass with half of the stake, so all signers may be among the rest. It ends
 //!   the wait, but the node also refuses every slot that it could have signed before the inquiry began. If one
 //!   of those is its turn, it goes on asking.
-//! - With fewer, the node waits for a few seconds, and then refuses those slots too. It signs later ones only
-//!   if most of its [voters](Voters) have answered, since a twin may have the rest.
+//! - With fewer, the node waits for a few seconds, and then refuses those slots too.
 //! - A set's only validator needs no answer.
 //!
 //! A witness with a [gap](Gap) counts once the chain has passed it. Until then it shows only how far the chain has come.
@@ -19,6 +18,7 @@ mod questions;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
@@ -30,8 +30,8 @@ use swell_types::{Epoch, IndexSet, Membership, PeerId, Slot, Time};
 use self::gap::Gap;
 use self::questions::Questions;
 use crate::Cx;
+use crate::grants::voters::Voters;
 use crate::slots::{coming_turns, could_sign, is_guessed};
-use crate::voters::Voters;
 
 /// A block with no certificate may be known to few, and links come up one by one. So even a quorum waits
 /// for this many peers that have seen blocks, or for [`ANY_ANSWERS`], or for everybody, or for [`PATIENCE`].
@@ -182,6 +182,16 @@ impl Inquiry {
         self.has_answers()
             && (quorum.weight(&near).is_quorum()
                 || quorum.is_sample_carried(|it| near.contains(it.0)))
+    }
+
+    /// True if the answers so far allow some slots in the set of `slot`.
+    pub fn has_verdict(&self, slot: Slot, members: &Membership) -> bool {
+        match members.epoch_of(slot).and_then(|epoch| self.sets.get(&epoch.first_slot())) {
+            Some(Verdict::Complete) => true,
+            Some(Verdict::Sampled(_)) => self.start.is_some(),
+            Some(Verdict::Partial(..)) => matches!(self.wait, Wait::Over(_)),
+            Some(Verdict::Unknown(_)) | None => false,
+        }
     }
 
     /// True if the evidence shows that this key has not signed `slot`.
@@ -374,7 +384,7 @@ impl Inquiry {
 
     /// True if a twin that is signing would by now have shown itself, at a voter that both have dialled. One that has
     /// not heard of this process may have a single link left. By the clock, [a start](crate::start) waits that out.
-    fn has_sought_twin(&self, epoch: &Epoch, members: &Membership) -> bool {
+    fn has_sought_twin(&self, epoch: &Arc<Epoch>, members: &Membership) -> bool {
         let has_answered = |peer| self.answers.contains_key(&peer);
         let voters = || Voters::of(&members.key(), epoch);
         quorum::is_large(epoch)
@@ -382,15 +392,6 @@ impl Inquiry {
                 true => voters().is_majority(has_answered),
                 false => self.follows_short_pause || voters().peers().all(has_answered),
             }
-    }
-
-    /// True if those who have answered leave no majority for a twin. A key with much stake needs only two
-    /// thirds, or it would stop while 30% are offline.
-    fn outweighs_twin(&self, quorum: &Quorum, members: &Membership) -> bool {
-        let answered = self.answers.keys().copied().chain(members.me()).map(|it| it.0).collect();
-        quorum::is_large(quorum.epoch())
-            || quorum.weight(&answered).is_quorum()
-            || Voters::of(&members.key(), quorum.epoch()).is_majority(|it| answered.contains(it.0))
     }
 
     /// Brings the verdicts up to date, and asks the linked validators whose answers are still needed.
@@ -554,9 +555,7 @@ impl Inquiry {
             Some(slot?.max(end))
         });
         match slot {
-            Some(slot) if knows_start && self.outweighs_twin(&quorum, members) => {
-                Verdict::Partial(quorum, slot)
-            }
+            Some(slot) if knows_start => Verdict::Partial(quorum, slot),
             _ => Verdict::Unknown(quorum),
         }
     }

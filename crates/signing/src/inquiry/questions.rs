@@ -69,7 +69,7 @@ impl Questions {
         if is_due && !self.open.contains_key(&(peer, peer)) {
             self.open.insert((peer, peer), cx.now);
             self.asked.insert(peer, (cx.now, cx.members.slot()));
-            cx.send(peer, Signing::Ask { nonce: self.nonce });
+            cx.ask(peer, self.nonce);
         }
     }
 

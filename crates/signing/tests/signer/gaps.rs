@@ -9,7 +9,7 @@ fn miss(net: &mut Net, slot: Slot, witnesses: impl IntoIterator<Item = usize>) {
 }
 
 /// Ends node 0's links to these peers.
-fn unlink(net: &mut Net, peers: impl IntoIterator<Item = usize>) {
+pub fn unlink(net: &mut Net, peers: impl IntoIterator<Item = usize>) {
     for (a, b) in peers.into_iter().flat_map(|peer| [(0, peer), (peer, 0)]) {
         net.links.remove(&(a, b));
         net.report(a, Report::LinkDown(PeerId(b as u32)));
@@ -17,7 +17,7 @@ fn unlink(net: &mut Net, peers: impl IntoIterator<Item = usize>) {
 }
 
 /// Node 0 has just started in slot 10, on a chain that has blocks.
-fn started(public: usize) -> Net {
+pub fn started(public: usize) -> Net {
     let mut net = Net::with(4, public, false);
     net.begin(10);
     net.show(3, 1..4);
@@ -158,12 +158,12 @@ fn voters_that_restart_and_guess_their_slot_do_not_give_it_to_both_twins() {
 }
 
 #[test]
-#[should_panic(expected = "both sign")]
-fn known_issue_a_spare_signs_a_slot_that_its_twin_could_sign_early_before_they_met() {
+fn a_spare_refuses_a_slot_that_its_twin_could_sign_early_before_they_met() {
     let mut net = started(4);
     net.link(0, 1..4);
     net.run(10.0);
     assert!(net.signs(11));
+    net.nodes[0].begin_signing(net.now, 11);
     let mut spare = net.process(0);
     twins::introduce(&mut net.nodes[0], &mut spare, net.now);
     take_over(&mut net, spare, 1..4);
@@ -173,8 +173,7 @@ fn known_issue_a_spare_signs_a_slot_that_its_twin_could_sign_early_before_they_m
 }
 
 #[test]
-#[should_panic(expected = "both sign")]
-fn known_issue_a_restart_forgets_the_twin_and_signs_its_slot() {
+fn a_process_that_knows_of_no_twin_refuses_its_slot() {
     let (mut net, _) = pair(4, 4, false);
     assert!(net.signs(10));
     let restarted = net.process(0);
@@ -183,8 +182,7 @@ fn known_issue_a_restart_forgets_the_twin_and_signs_its_slot() {
 }
 
 #[test]
-#[should_panic(expected = "it would sign again")]
-fn known_issue_a_witness_that_returns_after_its_spare_has_served_knows_of_no_gap() {
+fn a_witness_that_returns_after_its_spare_has_served_does_not_vouch_for_that_time() {
     let mut net = Net::with(2, 2, false);
     net.link(0, [1]);
     net.run(10.0);
@@ -194,7 +192,7 @@ fn known_issue_a_witness_that_returns_after_its_spare_has_served_knows_of_no_gap
     let first = std::mem::replace(&mut net.nodes[1], spare);
     net.show(10, [1]);
     (0..2).for_each(|index| net.wipe(index));
-    first.missed.into_iter().for_each(|slot| miss(&mut net, slot, [1]));
+    net.nodes[1].read_disk_of(&first, net.now);
     net.begin(10);
     net.link(0, [1]);
     net.run(12.0);
@@ -202,8 +200,7 @@ fn known_issue_a_witness_that_returns_after_its_spare_has_served_knows_of_no_gap
 }
 
 #[test]
-#[should_panic(expected = "both sign")]
-fn known_issue_a_spare_that_starts_during_a_partition_signs_beside_its_twin() {
+fn a_spare_that_starts_during_a_partition_does_not_sign_beside_its_twin() {
     let mut sides = [started(4), started(4)];
     for net in &mut sides {
         net.link(0, 1..4);

@@ -2,8 +2,10 @@
 
 mod evidence;
 mod gaps;
+mod grants;
 mod limits;
 mod model;
+mod searches;
 mod starts;
 mod takeovers;
 mod twins;
@@ -13,9 +15,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use swell_codec::Commitment;
-use swell_signing::{Output, Signer};
+use swell_signing::{GrantNews, Output, Signer};
 use swell_types::seam::{Command, Link, Links, Report};
 use swell_types::wire::Control;
+use swell_types::wire::grants::GrantFile;
 use swell_types::wire::signing::Signing;
 use swell_types::*;
 
@@ -32,6 +35,10 @@ struct Node {
     disk: Vec<Span>,
     /// The last [`Output::Missed`].
     missed: Option<Slot>,
+    /// The last [`Output::Grants`].
+    grants: Option<Box<GrantFile>>,
+    /// True while the disk syncs no grants.
+    is_stalled: bool,
 }
 
 type Reachable = fn(usize) -> bool;
@@ -90,23 +97,45 @@ impl Net {
         self.begin(slot);
     }
 
-    /// A new process with an empty disk.
+    /// A new process on a new host.
     fn process(&mut self, index: usize) -> Node {
+        self.configured(index, |_| {})
+    }
+
+    fn configured(&mut self, index: usize, configure: impl FnOnce(&mut Config)) -> Node {
         self.starts += 1;
         let seed = *blake3::hash(&self.starts.to_le_bytes()).as_bytes();
         let mut config = Config::new(ChainId::named("test"), key(index), seed);
         config.slots_follow_clock = self.follows_clock;
+        configure(&mut config);
         let members = Membership::new(self.now, &config, self.epoch.clone(), self.slot);
         let signer = Signer::new(config.clone(), &members, self.now);
-        Node { signer, members, config, disk: Vec::new(), missed: None }
+        Node {
+            signer,
+            members,
+            config,
+            disk: Vec::new(),
+            missed: None,
+            grants: None,
+            is_stalled: false,
+        }
     }
 
+    /// Starts a node again on its host, with an empty disk.
     fn wipe(&mut self, index: usize) {
         for (a, b) in self.links.clone().into_iter().filter(|it| it.0 == index || it.1 == index) {
             self.links.remove(&(a, b));
             self.report(a, Report::LinkDown(PeerId(b as u32)));
         }
-        self.nodes[index] = self.process(index);
+        let socket = self.nodes[index].config.socket;
+        self.nodes[index] = self.configured(index, |config| config.socket = socket);
+    }
+
+    /// Starts a node again with its grants and its gap.
+    fn restart(&mut self, index: usize) {
+        let last = self.nodes[index].clone();
+        self.wipe(index);
+        self.nodes[index].read_disk_of(&last, self.now);
     }
 
     fn report(&mut self, index: usize, report: Report) {
@@ -137,6 +166,7 @@ impl Net {
                 }
                 Output::Witnessed(spans) => self.nodes[from].disk = spans,
                 Output::Missed(slot) => self.nodes[from].missed = Some(slot),
+                Output::Grants(file) => self.nodes[from].save(self.now, file),
                 _ => {}
             }
         }
@@ -188,6 +218,23 @@ impl Net {
 }
 
 impl Node {
+    fn save(&mut self, now: Time, file: Box<GrantFile>) {
+        self.grants = Some(file);
+        if !self.is_stalled {
+            self.signer.on_grant_news(now, &self.members, &GrantNews::Saved);
+        }
+    }
+
+    fn begin_signing(&mut self, now: Time, slot: Slot) {
+        self.signer.on_publishing(now, &self.members, slot);
+    }
+
+    fn read_disk_of(&mut self, last: &Self, now: Time) {
+        (self.grants, self.missed) = (last.grants.clone(), last.missed);
+        self.missed.into_iter().for_each(|slot| self.signer.on_missed(slot));
+        self.signer.on_grant_news(now, &self.members, &GrantNews::Read(self.grants.clone()));
+    }
+
     fn is_ready(&self, now: Time) -> bool {
         self.signer.is_ready(now, &self.members)
     }

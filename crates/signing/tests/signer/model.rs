@@ -1,4 +1,4 @@
-//! A bounded model check of real signers: two hosts with one key, two honest witnesses and a liar.
+//! A bounded model check of real signers: two hosts with one key, honest witnesses and a liar.
 //!
 //! Stateright tries every sequence of a few actions. `SWELL_MODEL_DEPTH` adds so many to each. The links follow the
 //! transport's rule: a key has one link at each witness, and its other process only exchanges beacons there.
@@ -7,22 +7,35 @@ use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
-use swell_signing::TAKEOVER_SILENCE;
+use swell_signing::{REVOCATION, TAKEOVER_SILENCE};
 use swell_types::wire::signing::{Beacon, Continuity};
 
 use self::Action::*;
 use super::*;
 
-/// The processes are numbered as the validators are, and the last is a second host with key 0.
+/// The validator of each process. [`Cast::Four`] has only the first five.
+const VALIDATORS: [u32; 9] = [0, 1, 2, 3, 0, 4, 5, 6, 3];
 const HOSTS: [usize; 2] = [0, 4];
-const WITNESSES: [usize; 3] = [LIAR, 2, 1];
+const WITNESSES: [usize; 7] = [LIAR, DOUBLE, 2, 1, 5, 6, 7];
 /// It answers first, denies every signature, and passes on no beacon.
 const LIAR: usize = 3;
+/// A second process of the liar, so that each host has its grant.
+const DOUBLE: usize = 8;
 const FIRST_SLOT: Slot = 10;
+/// Among five, two validators are replaced in this slot.
+const NEXT_SET: Slot = 18;
 const TICK: Duration = Duration::from_millis(250);
 
+/// Among four, three must do, so one false grant is too many. Five bear one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Action {
+pub enum Cast {
+    Four,
+    Five,
+    FiveWithDouble,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
     /// So many quarters of a second pass.
     Ticks(u32),
     /// The chain goes on by four slots.
@@ -42,6 +55,8 @@ enum Action {
     Mend(usize),
     /// A partition begins or ends. It leaves host 0 with witness 1, and the other host with the rest.
     Split,
+    /// A partition leaves host 0 with the processes whose bits are set.
+    Part(u16),
     /// Host 0 dies, and all other faults end.
     End,
 }
@@ -52,7 +67,7 @@ enum Breach {
     SignsTwice(usize),
     /// Both hosts would sign, although they know of each other or share an honest witness.
     BothActive,
-    /// The two running processes have met, and one would sign a slot that the other would have signed since.
+    /// One host would sign a slot that the other would ever have signed.
     SharedSlot,
     /// The spare does not take over.
     Stuck,
@@ -77,8 +92,10 @@ struct Process {
     /// The processes to which it believes that it has a link.
     linked: BTreeSet<usize>,
     has_met_twin: bool,
-    /// Once a twin has echoed its beacon, the slots that it would have signed since.
-    open_slots: Option<BTreeSet<Slot>>,
+    /// The witnesses that have heard that it needs votes.
+    told: BTreeSet<usize>,
+    /// The slots that its host would have signed.
+    open_slots: BTreeSet<Slot>,
     starts: u8,
 }
 
@@ -91,7 +108,9 @@ struct State {
     links: BTreeMap<usize, (usize, Time)>,
     /// What waits for a pause or a cut to end, with its sender and its receiver.
     mail: Vec<(usize, usize, Report)>,
-    is_split: bool,
+    cast: Cast,
+    /// In a partition, the processes on host 0's side.
+    side: Option<u16>,
     actions_left: Option<u32>,
     breach: Option<Breach>,
 }
@@ -109,30 +128,52 @@ impl PartialEq for State {
 }
 
 fn peer(process: usize) -> PeerId {
-    PeerId(process as u32 % 4)
+    PeerId(VALIDATORS[process])
 }
 
 impl State {
     /// Host 0 is ready, and the other host is off.
-    fn new(follows_clock: bool) -> Self {
-        let mut net = Net::with(4, 4, follows_clock);
+    fn new(cast: Cast, follows_clock: bool) -> Self {
+        let (size, count) = match cast {
+            Cast::Four => (4, 5),
+            Cast::Five => (5, DOUBLE),
+            Cast::FiveWithDouble => (5, DOUBLE + 1),
+        };
+        let mut net = Net::with(size, size, follows_clock);
+        let mut later = Net::new(7).epoch.roster().validators().to_vec();
+        later.drain(1..3);
+        let turns = Arc::new(Listed(vec![0]));
+        let next = Arc::new(net.epoch.next(NEXT_SET, Roster::new(later).unwrap(), [0; 32], turns));
+        let mut node = |index| {
+            let mut node = net.process(peer(index).index());
+            if cast != Cast::Four {
+                node.members.add_epoch(&next);
+            }
+            node
+        };
         let process = |index| Process {
-            node: net.process(peer(index).index()),
+            node: node(index),
             health: if index == HOSTS[1] { Health::Dead } else { Health::Well },
             well_since: Time::ZERO,
             headers: Vec::new(),
             linked: BTreeSet::new(),
             has_met_twin: false,
-            open_slots: None,
+            told: BTreeSet::new(),
+            open_slots: BTreeSet::new(),
             starts: 0,
         };
-        let (processes, links, mail) = ((0..5).map(process).collect(), BTreeMap::new(), Vec::new());
+        let (processes, links, mail) =
+            ((0..count).map(process).collect(), BTreeMap::new(), Vec::new());
         let (now, slot, actions_left, breach) = (Time::ZERO, FIRST_SLOT, None, None);
         let mut state =
-            Self { now, slot, processes, links, mail, is_split: false, actions_left, breach };
-        (0..5).for_each(|index| state.tell(index));
+            Self { now, slot, processes, links, mail, cast, side: None, actions_left, breach };
+        state.all().for_each(|index| state.tell(index));
         state.act(Ticks(32));
         state
+    }
+
+    fn all(&self) -> std::ops::Range<usize> {
+        0..self.processes.len()
     }
 
     fn is(&self, index: usize, health: Health) -> bool {
@@ -144,7 +185,11 @@ impl State {
     }
 
     fn are_well(&self, one: usize, other: usize) -> bool {
-        let are_parted = self.is_split && (one < 2) != (other < 2);
+        let are_parted = match (self.cast, one.min(other), one.max(other)) {
+            (Cast::FiveWithDouble, 0, LIAR) | (_, 4, DOUBLE) => false,
+            (Cast::FiveWithDouble, LIAR, 4) | (_, 0, DOUBLE) => true,
+            _ => self.side.is_some_and(|side| side >> one & 1 != side >> other & 1),
+        };
         self.is(one, Health::Well) && self.is(other, Health::Well) && !are_parted
     }
 
@@ -152,7 +197,7 @@ impl State {
         match action {
             End => self.actions_left == Some(0),
             _ if self.actions_left.unwrap_or(0) == 0 => false,
-            Ticks(_) | Advance | Start(_) | Restore(_) | Split => true,
+            Ticks(_) | Advance | Start(_) | Restore(_) | Split | Part(_) => true,
             Replay => self.slot > FIRST_SLOT && !self.processes[0].node.config.slots_follow_clock,
             Sign => HOSTS.iter().any(|&host| self.would_sign(host, self.slot)),
             Crash(index) => !self.is(index, Health::Dead),
@@ -166,19 +211,20 @@ impl State {
             Ticks(count) => (0..count).for_each(|_| self.tick()),
             Advance => {
                 self.slot += 4;
-                (0..5).for_each(|index| self.tell(index));
+                self.all().for_each(|index| self.tell(index));
             }
             Replay => {
                 self.slot = FIRST_SLOT;
-                let living = Vec::from_iter((0..5).filter(|&it| !self.is(it, Health::Dead)));
+                self.processes.iter_mut().for_each(|it| it.open_slots.clear());
+                let living = Vec::from_iter(self.all().filter(|&it| !self.is(it, Health::Dead)));
                 living.into_iter().for_each(|index| self.start(index));
             }
             Sign => HOSTS.into_iter().for_each(|host| self.sign(host)),
             Crash(index) => self.set_health(index, Health::Dead),
             Start(index) => self.start(index),
             Restore(index) => {
-                (self.processes[index].headers, self.processes[index].node.disk) =
-                    Default::default();
+                let Process { headers, node, .. } = &mut self.processes[index];
+                (*headers, node.disk, node.grants) = Default::default();
                 self.start(index);
             }
             Pause(index) => self.set_health(index, Health::Paused),
@@ -188,8 +234,9 @@ impl State {
                 self.judge();
                 self.tell(index);
             }
-            Split => {
-                self.is_split ^= true;
+            Split | Part(_) => {
+                self.side =
+                    if let Part(side) = action { Some(side) } else { self.side.xor(Some(3)) };
                 self.processes.iter_mut().for_each(|it| it.well_since = self.now);
             }
             End => self.end(),
@@ -199,10 +246,10 @@ impl State {
 
     fn end(&mut self) {
         self.act(Crash(HOSTS[0]));
-        if self.is_split {
+        if self.side.is_some() {
             self.act(Split);
         }
-        for index in 1..5 {
+        for index in self.all().skip(1) {
             match self.processes[index].health {
                 Health::Well => {}
                 Health::Dead => self.act(Start(index)),
@@ -210,7 +257,10 @@ impl State {
             }
         }
         // A witness that has just started gives the dead host 7 s to dial again.
-        for _ in 0..14 {
+        // Witnesses that have not heard that host give up its lease wait that out.
+        let told = &self.processes[HOSTS[0]].told;
+        let has_lease = self.cast != Cast::Four || told.len() < 2;
+        for _ in 0..14 + u64::from(has_lease) * REVOCATION.as_secs() {
             self.act(Advance);
             self.act(Ticks(4));
             if self.would_sign(HOSTS[1], self.slot) {
@@ -226,8 +276,8 @@ impl State {
 
     fn start(&mut self, index: usize) {
         self.set_health(index, Health::Dead);
-        (0..5).for_each(|other| self.unlink(index, other));
-        self.processes[index].open_slots = None;
+        self.all().for_each(|other| self.unlink(index, other));
+        self.processes[index].told.clear();
         let Process { node, headers, starts, has_met_twin, .. } = &mut self.processes[index];
         (*starts, *has_met_twin) = (*starts + 1, false);
         node.config.seed = *blake3::hash(&[index as u8, *starts]).as_bytes();
@@ -235,10 +285,12 @@ impl State {
             headers.last().filter(|_| HOSTS.contains(&index)).map(|it| it.slot);
         node.config.last_recorded = node.config.last_signed;
         node.config.has_run = !headers.is_empty();
-        let epoch = node.members.current_epoch().clone();
-        node.members = Membership::new(self.now, &node.config, epoch, self.slot);
+        let epochs = node.members.epochs().to_vec();
+        node.members = Membership::new(self.now, &node.config, epochs[0].clone(), self.slot);
+        epochs[1..].iter().for_each(|epoch| _ = node.members.add_epoch(epoch));
         node.signer = Signer::new(node.config.clone(), &node.members, self.now);
         node.signer.on_read(&node.members, &node.disk, false);
+        node.signer.on_grant_news(self.now, &node.members, &GrantNews::Read(node.grants.clone()));
         headers.iter().for_each(|&it| node.signer.on_stored_header(self.now, &node.members, it));
         self.set_health(index, Health::Well);
         self.tell(index);
@@ -299,6 +351,7 @@ impl State {
                         .extend(linked.map(|&to| (from, to, Report::Message(peer(from), message))));
                 }
                 Output::Witnessed(spans) => self.processes[from].node.disk = spans,
+                Output::Grants(file) => self.processes[from].node.save(self.now, file),
                 Output::Beacon(_, sent) => beacon = Some(*sent),
                 _ => {}
             }
@@ -308,6 +361,11 @@ impl State {
             if self.processes[to].linked.contains(&from) {
                 if let Report::Header(header) = &report {
                     self.processes[to].headers.push(***header);
+                }
+                if let Report::Message(_, control) = &report
+                    && let Control::Signing { message: Signing::Claim { claim } } = &**control
+                {
+                    self.processes[from].told.extend(claim.needs_votes.then_some(to));
                 }
                 self.report(to, report);
             }
@@ -337,7 +395,7 @@ impl State {
     /// Asks a host for a beacon, and relays between the hosts until they fall silent.
     fn prompt(&mut self, mut host: usize, witness: usize) {
         let mut beacon = None;
-        while witness != LIAR && self.is(host, Health::Well) {
+        while peer(witness) != peer(LIAR) && self.are_well(host, witness) {
             let Process { node, has_met_twin, .. } = &mut self.processes[host];
             node.signer.on_beacon(self.now, &node.members, peer(witness), beacon.as_ref());
             *has_met_twin |= beacon.is_some();
@@ -373,12 +431,12 @@ impl State {
     fn tick(&mut self) {
         self.now += TICK;
         for (host, witness) in HOSTS.into_iter().flat_map(|host| WITNESSES.map(|it| (host, it))) {
-            if self.are_well(host, witness) {
+            if self.all().contains(&witness) && self.are_well(host, witness) {
                 self.connect(host, witness);
                 self.judge();
             }
         }
-        for index in Vec::from_iter((0..5).filter(|&index| self.runs(index))) {
+        for index in Vec::from_iter(self.all().filter(|&index| self.runs(index))) {
             let link = |&other: &usize| Link {
                 peer: peer(other),
                 is_live: self.are_well(index, other),
@@ -394,16 +452,18 @@ impl State {
 
     fn judge(&mut self) {
         for (host, slot) in HOSTS.into_iter().flat_map(|host| [0, 1].map(|it| (host, it))) {
-            let slot = Some(self.slot + slot).filter(|&slot| self.would_sign(host, slot));
-            self.processes[host].open_slots.iter_mut().for_each(|open| open.extend(slot));
+            if self.would_sign(host, self.slot + slot) {
+                let Process { node, open_slots, .. } = &mut self.processes[host];
+                node.begin_signing(self.now, self.slot + slot);
+                open_slots.insert(self.slot + slot);
+            }
         }
         self.breach = self.breach.or(self.find_breach());
     }
 
     fn find_breach(&self) -> Option<Breach> {
-        if let [Some(one), Some(other)] = HOSTS.map(|it| &self.processes[it].open_slots)
-            && !one.is_disjoint(other)
-        {
+        let [one, other] = HOSTS.map(|it| &self.processes[it].open_slots);
+        if !one.is_disjoint(other) {
             return Some(Breach::SharedSlot);
         }
         let well_since = |index: usize| match self.is(index, Health::Well) {
@@ -412,7 +472,7 @@ impl State {
         };
         let is_shared = |&it: &usize| {
             let since = HOSTS.into_iter().chain([it]).map(well_since).max();
-            !self.is_split && since.is_some_and(|since| self.now - since > TICK)
+            self.side.is_none() && since.is_some_and(|since| self.now - since > TICK)
         };
         let are_aware =
             HOSTS.iter().all(|&it| self.processes[it].has_met_twin) || [1, 2].iter().any(is_shared);
@@ -423,7 +483,7 @@ impl State {
         let signs_twice = |&host: &usize| {
             // With told slots, no rule here can help if the only honest witness was away when the host asked.
             let was_up = self.is(1, Health::Well) && well_since(1) <= well_since(host);
-            let is_parted = self.is_split && host == HOSTS[1];
+            let is_parted = self.side.is_some() && host == HOSTS[1];
             ((was_up && !is_parted) || self.processes[host].node.config.slots_follow_clock)
                 && self.processes[1].headers.iter().any(|header| self.would_sign(host, header.slot))
         };
@@ -432,6 +492,7 @@ impl State {
 }
 
 struct Search {
+    cast: Cast,
     prologue: &'static [Action],
     actions: &'static [Action],
     depth: u32,
@@ -442,7 +503,7 @@ impl Model for Search {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let mut states = [true, false].map(State::new);
+        let mut states = [true, false].map(|by_clock| State::new(self.cast, by_clock));
         for state in &mut states {
             self.prologue.iter().for_each(|&action| state.act(action));
             state.actions_left = Some(self.depth);
@@ -466,9 +527,14 @@ impl Model for Search {
     }
 }
 
-fn check(prologue: &'static [Action], actions: &'static [Action], depth: u32) {
+pub fn check_among(
+    cast: Cast,
+    prologue: &'static [Action],
+    actions: &'static [Action],
+    depth: u32,
+) {
     let extra = std::env::var("SWELL_MODEL_DEPTH").map_or(0, |it| it.parse().unwrap());
-    let checker = Search { prologue, actions, depth: depth + extra }.checker();
+    let checker = Search { cast, prologue, actions, depth: depth + extra }.checker();
     let checker = checker.threads(1 + 3 * extra.min(1) as usize);
     let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
     if let Some(path) = checker.discoveries().into_values().next() {
@@ -477,53 +543,4 @@ fn check(prologue: &'static [Action], actions: &'static [Action], depth: u32) {
         panic!("{breach:?} after {:?}, by the clock: {by_clock}", path.into_actions());
     }
     println!("depth {}: {} states", depth + extra, checker.unique_state_count());
-}
-
-#[test]
-fn snapshots_crashes_and_replays() {
-    let actions =
-        &[Ticks(1), Ticks(16), Sign, Advance, Replay, Restore(0), Start(1), Crash(1), Crash(2)];
-    check(&[Sign], actions, 4);
-    // With so many signatures, the second is in the middle of a span.
-    let many =
-        &[Sign, Advance, Sign, Advance, Sign, Advance, Sign, Advance, Sign, Advance, Sign, Replay];
-    check(many, actions, 3);
-}
-
-#[test]
-fn a_spare_that_stands_by() {
-    let actions = &[
-        Ticks(3),
-        Ticks(16),
-        Sign,
-        Pause(0),
-        Cut(0),
-        Mend(0),
-        Crash(0),
-        Restore(0),
-        Cut(4),
-        Mend(4),
-    ];
-    check(&[Start(4), Ticks(32)], actions, 3);
-    // The spare has lost its lease, so only the witnesses hold it back.
-    check(&[Start(4), Ticks(32), Cut(4), Ticks(16)], actions, 3);
-}
-
-#[test]
-fn twins_that_have_met_and_that_a_partition_parts() {
-    let actions =
-        &[Ticks(4), Ticks(40), Sign, Advance, Split, Start(1), Start(2), Pause(0), Mend(0)];
-    check(&[Start(4), Ticks(32), Split], actions, 3);
-    // The spare has taken over on its side.
-    check(&[Start(4), Ticks(32), Split, Ticks(40), Advance, Ticks(4)], actions, 3);
-}
-
-#[test]
-fn twins_and_witnesses_that_start_in_any_order() {
-    let actions =
-        &[Ticks(1), Ticks(16), Sign, Advance, Start(0), Start(4), Start(2), Pause(0), Mend(0)];
-    check(&[], actions, 3);
-    check(&[Pause(0), Start(4), Ticks(8)], actions, 3);
-    // Each host has some of the links.
-    check(&[Pause(0), Start(4), Start(1), Ticks(1), Mend(0)], actions, 3);
 }

@@ -66,3 +66,36 @@ fn a_start_that_lacks_many_witnesses_after_its_first_seconds_says_that_it_must_d
         assert!(!net.nodes[0].signer.needs_many_dials(net.now));
     }
 }
+
+#[test]
+fn a_clean_stop_keeps_the_next_turn_although_a_witness_is_silent() {
+    // A process that stops at once has not cleared the slots of the one before it.
+    for (stopped_in, is_clean, signs) in [(20, true, true), (20, false, false), (10, true, false)] {
+        let mut net = Net::new(4);
+        net.link(0, 1..3);
+        net.run(4.0);
+        net.begin(stopped_in);
+        let Node { signer, members, grants, .. } = &mut net.nodes[0];
+        if is_clean {
+            *grants = signer.final_grants(members);
+        }
+        net.restart(0);
+        net.link(0, 1..3);
+        net.run(4.0);
+        assert_eq!(net.signs(stopped_in), signs);
+    }
+}
+
+#[test]
+fn a_witness_that_links_late_is_asked_for_a_turn_that_has_just_passed() {
+    let mut net = Net::new(4);
+    let turns = Arc::new(Listed(vec![1, 1, 0, 1]));
+    net.epoch = Epoch::first(0, net.epoch.roster().clone(), [0; 32], turns).into();
+    (0..4).for_each(|index| net.wipe(index));
+    net.link(0, 1..3);
+    net.run(4.0);
+    net.begin(11);
+    net.link(0, [3]);
+    net.run(1.0);
+    assert!(net.signs(10));
+}

@@ -6,7 +6,7 @@ use std::time::Duration;
 use swell_codec::{Commitment, Pieces, Root, Verdict};
 
 use crate::wire::Control;
-use crate::{BlockId, Certificate, Checked, Header, IndexSet, PeerId, Timing};
+use crate::{BlockId, Certificate, Checked, Header, IndexSet, PeerId, Time, Timing};
 
 /// Something that has happened on the live path.
 #[derive(Clone, Debug)]
@@ -56,6 +56,15 @@ pub struct Links {
     pub is_capped: bool,
     /// The roots that the lanes are still bringing.
     pub arriving: Vec<Root>,
+    /// When the last packet came on each link to a validator, in the order of peers.
+    pub heard: Vec<(PeerId, Time)>,
+}
+
+impl Links {
+    /// When the last packet came from a linked validator.
+    pub fn heard_at(&self, peer: PeerId) -> Option<Time> {
+        self.heard.binary_search_by_key(&peer, |it| it.0).ok().map(|at| self.heard[at].1)
+    }
 }
 
 /// One link.

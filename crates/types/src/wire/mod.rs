@@ -9,6 +9,7 @@ mod control;
 mod deputy;
 mod derive;
 mod format;
+pub mod grants;
 pub mod lookup;
 mod primitives;
 pub mod repair;

@@ -4,6 +4,7 @@
 use bytes::Bytes;
 use swell_codec::Commitment;
 
+use super::grants::{Claim, Lease, Terms};
 use super::primitives::Into;
 use super::{Control, Field, List, Malformed, wire_enum, wire_struct};
 use crate::{ChainId, Header, PublicKey, SecretKey, Signature, Slot};
@@ -16,7 +17,7 @@ pub const MAX_RELAYED: usize = 24;
 wire_enum! {
     /// A message about what a key has signed.
     pub enum Signing {
-        /// Asks what the sender's key has signed.
+        /// Asks what the sender's key has signed, and for a [grant](super::grants) of that key.
         0 => Ask { nonce: [u8; 16] },
         /// The answer to `Ask`.
         1 => Answer { testimony: Testimony },
@@ -30,6 +31,10 @@ wire_enum! {
         5 => GapAnswer { testimony: Testimony, missed: Slot },
         /// A `SignedAnswer` of such a witness.
         6 => SignedGapAnswer { witness: PublicKey, testimony: Testimony, missed: Slot, signature: Signature },
+        /// Describes the process that sends this link's next `Ask`.
+        7 => Claim { claim: Claim },
+        /// Says what this link's next `Answer` or `GapAnswer` grants.
+        8 => Terms { terms: Terms },
     }
 }
 
@@ -49,6 +54,7 @@ impl Signing {
         match self {
             Self::Ask { .. } | Self::Answer { .. } | Self::SignedAnswer { .. } => 1,
             Self::GapAnswer { .. } | Self::SignedGapAnswer { .. } => 1,
+            Self::Claim { .. } | Self::Terms { .. } => 1,
             Self::AskFor { .. } => 2,
             Self::Relay { .. } => 4,
         }
@@ -170,6 +176,8 @@ wire_struct! {
         pub rank: Rank,
         /// The `sent` of the beacon that this one answers.
         pub echo: Option<Moment>,
+        /// What has become of the sender's lease.
+        pub lease: Lease,
     }
 }
 

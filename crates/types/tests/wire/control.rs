@@ -1,5 +1,6 @@
 //! One example of each message of custody and signing, for the golden vectors.
 
+use swell_types::wire::grants::{Claim, Holder, Lease, Taken, Terms};
 use swell_types::wire::lookup::*;
 use swell_types::wire::repair::*;
 use swell_types::wire::signing::*;
@@ -91,6 +92,17 @@ fn repairs(header: Header) -> Vec<(&'static str, Control)> {
 fn signings(header: Header) -> Vec<(&'static str, Control)> {
     let (key, signature, nonce) = (header.proposer, header.signature, [6; 16]);
     let spans = List(vec![(header.into(), header.into())]);
+    let claim = Claim {
+        holder: Holder { process: [1; 8], socket: [2; 4] },
+        slot: 300,
+        ancestors: List(vec![([3; 8], true)]),
+        needs_votes: true,
+        has_signed_early: false,
+        twin: Some(([4; 8], Lease::Unused)),
+        had_twin: true,
+        has_won: false,
+    };
+    let taken = Taken { until: Some(300), early_in: None, lost_in: Some(7) };
     let testimony = Testimony {
         subject: key,
         nonce,
@@ -110,6 +122,8 @@ fn signings(header: Header) -> Vec<(&'static str, Control)> {
             "Signing::SignedAnswer",
             Signing::SignedAnswer { witness: key, testimony: testimony.clone(), signature },
         ),
+        ("Signing::Claim", Signing::Claim { claim }),
+        ("Signing::Terms", Signing::Terms { terms: Terms::Granted { taken, is_contested: true } }),
         ("Signing::GapAnswer", Signing::GapAnswer { testimony: testimony.clone(), missed: 300 }),
         (
             "Signing::SignedGapAnswer",

@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use swell_codec::{Commitment, Root};
+use swell_protocol::signing::GrantNews;
 use swell_protocol::{
     Answer, ChainId, Engine, Epoch, Listed, PeerId, Roster, SecretKey, Time, Timing, Validator,
 };
@@ -78,6 +79,11 @@ impl Rig {
             assert!(self.now - Time::ZERO < Duration::from_secs(10), "it does not catch up");
             while let Some((_, packet)) = self.swarm.poll_transmit(self.now) {
                 peer.handle(self.now, Input::Live(live::Input::Packet(PeerId(0), packet)));
+            }
+            while let Some(output) = peer.poll_output() {
+                if let Output::Grants(_) = output {
+                    peer.handle(self.now, Input::Grants(GrantNews::Saved));
+                }
             }
             while let Some((_, packet)) = peer.poll_transmit(self.now) {
                 self.swarm.handle(self.now, Input::Live(live::Input::Packet(PeerId(1), packet)));

@@ -9,6 +9,8 @@
 //! every group's expected share of the stake, and a set that changes little keeps most of its voters.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use swell_types::{Epoch, PeerId, PublicKey, Validator, quorum};
 
@@ -18,11 +20,18 @@ const MAX_VOTERS: usize = 64;
 
 /// One key's voters in one validator set, with their weights.
 #[derive(Clone, Debug)]
-pub(crate) struct Voters(Vec<(PeerId, u128)>);
+pub(crate) struct Voters {
+    epoch: Arc<Epoch>,
+    /// The validator that has the key.
+    owner: Option<PeerId>,
+    weights: BTreeMap<PeerId, u128>,
+    are_sampled: bool,
+}
 
 impl Voters {
-    pub fn of(key: &PublicKey, epoch: &Epoch) -> Self {
+    pub fn of(key: &PublicKey, epoch: &Arc<Epoch>) -> Self {
         let all = Vec::from_iter(quorum::validators(epoch).zip(epoch.roster().validators()));
+        let owner = all.iter().find(|(_, it)| it.key == *key).map(|it| it.0);
         let others = all.into_iter().filter(|(_, it)| it.key != *key);
         // Those with no stake or no address vote only where there is nobody else.
         let class = |it: &Validator| (it.stake > 0, it.address.is_some());
@@ -35,18 +44,55 @@ impl Voters {
         ranked.sort_unstable();
         let least = ranked.get(MAX_VOTERS).map_or(0, |&(Reverse(priority), ..)| priority);
         ranked.truncate(MAX_VOTERS);
-        Self(ranked.into_iter().map(|(.., peer, stake)| (peer, stake.max(least))).collect())
+        let weights = ranked.into_iter().map(|(.., peer, stake)| (peer, stake.max(least)));
+        Self { epoch: epoch.clone(), owner, weights: weights.collect(), are_sampled: least > 0 }
     }
 
     pub fn peers(&self) -> impl Iterator<Item = PeerId> + '_ {
-        self.0.iter().map(|&(peer, _)| peer)
+        self.weights.keys().copied()
+    }
+
+    pub fn includes(&self, peer: PeerId) -> bool {
+        self.weights.contains_key(&peer)
+    }
+
+    /// True for every validator of the set, voter or not.
+    pub fn is_in_set(&self, peer: PeerId) -> bool {
+        self.epoch.validator(peer).is_some()
+    }
+
+    pub fn are_of_large_set(&self) -> bool {
+        quorum::is_large(&self.epoch)
     }
 
     /// True if these peers have over half of the weight, or if the key is its set's only validator.
     pub fn is_majority(&self, is_among: impl Fn(PeerId) -> bool) -> bool {
-        let total: u128 = self.0.iter().map(|it| it.1).sum();
-        let weight: u128 = self.0.iter().filter(|it| is_among(it.0)).map(|it| it.1).sum();
-        2 * weight > total || self.0.is_empty()
+        2 * self.weight(is_among) > self.weight(|_| true) || self.weights.is_empty()
+    }
+
+    fn weight(&self, is_among: impl Fn(PeerId) -> bool) -> u128 {
+        self.weights.iter().filter(|it| is_among(*it.0)).map(|it| it.1).sum()
+    }
+
+    /// True if these peers and the key have two thirds of the stake. Whatever its own stake, the key needs somebody.
+    pub fn has_two_thirds(&self, is_among: impl Fn(PeerId) -> bool) -> bool {
+        let all = quorum::validators(&self.epoch);
+        let mut others = all.filter(|&it| Some(it) != self.owner && is_among(it)).peekable();
+        others.peek().is_some()
+            && quorum::Weight::of(&self.epoch, others.chain(self.owner)).is_quorum()
+    }
+
+    /// True if these peers are a majority, and the other voters cannot make up two thirds either.
+    pub fn leaves_no_quorum(&self, is_among: impl Fn(PeerId) -> bool) -> bool {
+        self.is_majority(&is_among) && !self.has_two_thirds(|it| self.includes(it) && !is_among(it))
+    }
+
+    /// True if these peers can take the key from its holder. They need over two thirds of the weight, counting the
+    /// key's, so that a few liars cannot make up a majority for both. A sample has no such margin with 30% offline.
+    pub fn can_revoke(&self, is_among: impl Fn(PeerId) -> bool) -> bool {
+        let own = self.owner.map_or(0, |it| u128::from(self.epoch.stake(it)));
+        let has_margin = 3 * (own + self.weight(&is_among)) > 2 * (own + self.weight(|_| true));
+        (has_margin || self.are_sampled) && self.leaves_no_quorum(is_among)
     }
 }
 

@@ -1,0 +1,128 @@
+//! What this process tells the validators that it asks for its key.
+
+use std::collections::BTreeSet;
+
+use swell_types::wire::List;
+use swell_types::wire::grants::{Claim, GrantFile, Holder, Lease, MAX_ANCESTORS, Place, ProcessId};
+use swell_types::{Config, PeerId, Slot};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Claimant {
+    pub holder: Holder,
+    directory: Place,
+    /// The earlier processes of this disk, newest first. The guard has what they signed, so this one is their *heir*.
+    ancestors: Vec<(ProcessId, Place)>,
+    /// True if it has ever had an ancestor.
+    is_heir: bool,
+    /// True once this process has proof of a living twin.
+    pub needs_votes: bool,
+    /// The last twin to say that it needs votes too.
+    pub twin: Option<(ProcessId, Lease)>,
+    /// True while a twin of this disk's last process may have signed the current slot.
+    pub had_twin: bool,
+    /// The last slot that this process or an ancestor has begun to sign.
+    pub last_used: Option<Slot>,
+    /// The links that have had the present claim.
+    told: BTreeSet<PeerId>,
+    /// The links that have had no answer since their last question.
+    open: BTreeSet<PeerId>,
+}
+
+impl Claimant {
+    pub fn new(process: ProcessId, config: &Config) -> Self {
+        Self {
+            holder: Holder { process, socket: config.socket },
+            directory: config.directory,
+            ancestors: Vec::new(),
+            is_heir: false,
+            needs_votes: false,
+            twin: None,
+            had_twin: false,
+            last_used: config.last_signed,
+            told: BTreeSet::new(),
+            open: BTreeSet::new(),
+        }
+    }
+
+    /// Takes the disk's file, unless this process has written that.
+    pub fn on_read(&mut self, file: &GrantFile) {
+        if file.processes.0.iter().all(|it| it.0 != self.holder.process) {
+            (self.ancestors, self.had_twin) = (file.processes.0.clone(), file.has_twin);
+            self.is_heir = true;
+            self.told.clear();
+        }
+    }
+
+    pub fn has_twin(&self) -> bool {
+        self.needs_votes || self.had_twin
+    }
+
+    /// The processes for the disk to remember.
+    pub fn processes(&self) -> Vec<(ProcessId, Place)> {
+        let own = [(self.holder.process, self.directory)];
+        own.iter().chain(&self.ancestors).copied().take(MAX_ANCESTORS).collect()
+    }
+
+    /// A twin has answered one of this process's beacons. If this disk is a copy of the twin's, it is out of date.
+    pub fn on_twin(&mut self, twin: ProcessId, lease: Lease) {
+        let before = (self.needs_votes, self.twin, self.ancestors.len());
+        self.ancestors.retain(|it| it.0 != twin);
+        self.needs_votes = true;
+        if lease != Lease::Kept {
+            self.twin = Some((twin, lease));
+        }
+        if before != (true, self.twin, self.ancestors.len()) {
+            self.told.clear();
+        }
+    }
+
+    pub fn lease(&self) -> Lease {
+        match self.needs_votes {
+            false => Lease::Kept,
+            true if self.is_heir || self.last_used.is_some() => Lease::Used,
+            true => Lease::Unused,
+        }
+    }
+
+    /// A link has begun or ended.
+    pub fn on_link(&mut self, peer: PeerId) {
+        self.told.remove(&peer);
+        self.open.remove(&peer);
+    }
+
+    pub fn has_told(&self, peer: PeerId) -> bool {
+        self.told.contains(&peer)
+    }
+
+    pub fn awaits(&self, peer: PeerId) -> bool {
+        self.open.contains(&peer)
+    }
+
+    pub fn on_answer(&mut self, peer: PeerId) {
+        self.open.remove(&peer);
+    }
+
+    /// Notes a question, and gives the claim that must precede it. The nonce says all there is to say of a first process.
+    pub fn on_ask(&mut self, peer: PeerId, slot: Slot) -> Option<Claim> {
+        self.open.insert(peer);
+        let has_news = self.told.insert(peer) && (self.needs_votes || self.is_heir);
+        has_news.then(|| self.claim(peer, slot, false))
+    }
+
+    /// The claim to send to `peer`.
+    pub fn claim(&mut self, peer: PeerId, slot: Slot, has_won: bool) -> Claim {
+        self.told.insert(peer);
+        // This process has the directory's lock.
+        let ancestors = self.ancestors.iter().map(|&(id, place)| (id, place == self.directory));
+        Claim {
+            holder: self.holder,
+            slot,
+            ancestors: List(ancestors.collect()),
+            needs_votes: self.needs_votes,
+            has_signed_early: self.last_used > Some(slot),
+            twin: self.twin,
+            had_twin: self.had_twin,
+            has_won,
+        }
+    }
+}

@@ -1,0 +1,346 @@
+//! A key passes from one process to the next only through its peers' synced grants.
+
+use swell_signing::{LEASE, REVOCATION};
+use swell_types::wire::grants::{Taken, Terms};
+
+use super::gaps::{started, unlink};
+use super::takeovers::{pair, take_over};
+use super::*;
+
+/// Node 0 has been signing in the told slot 10.
+fn running() -> Net {
+    let mut net = started(4);
+    net.link(0, 1..4);
+    net.run(10.0);
+    assert!(net.signs(10));
+    net
+}
+
+#[test]
+fn a_spare_refuses_a_slot_that_its_twin_began_to_sign_early_before_they_met() {
+    for is_early in [true, false] {
+        let mut net = running();
+        assert!(net.signs(11));
+        net.nodes[0].begin_signing(net.now, 10 + u64::from(is_early));
+        let mut spare = net.process(0);
+        twins::introduce(&mut net.nodes[0], &mut spare, net.now);
+        net.run(0.25);
+        take_over(&mut net, spare, 1..4);
+        net.begin(11);
+        net.run(2.0);
+        assert_eq!(net.signs(11), !is_early);
+    }
+}
+
+#[test]
+fn a_spare_that_restarts_still_refuses_the_slot_of_its_twin() {
+    let (mut net, spare) = pair(4, 4, false);
+    assert!(net.signs(10));
+    take_over(&mut net, spare, 1..4);
+    (0..4).for_each(|index| net.restart(index));
+    net.begin(10);
+    net.link(0, 1..4);
+    net.run(12.0);
+    assert_eq!([net.signs(10), net.signs(11)], [false, true]);
+}
+
+#[test]
+fn a_spare_that_starts_during_a_partition_signs_only_after_its_twin_has_stopped() {
+    let (mut alone, mut rest) = (running(), running());
+    unlink(&mut alone, 1..4);
+    let spare = rest.process(0);
+    rest.wipe(0);
+    rest.nodes[0] = spare;
+    rest.link(0, 1..4);
+    let mut signed = [Vec::new(), Vec::new()];
+    for slot in 10..50 {
+        for (net, signed) in [&mut alone, &mut rest].into_iter().zip(&mut signed) {
+            net.begin(slot);
+            net.run(1.0);
+            signed.extend([slot, slot + 1].into_iter().filter(|&it| net.signs(it)));
+            let Node { signer, members, .. } = &net.nodes[0];
+            let is_offered = signer.is_ready(net.now, members) && !signer.is_used(members, slot);
+            assert_eq!(is_offered, net.signs(slot));
+        }
+    }
+    assert_eq!(signed[0].last(), Some(&(9 + LEASE.as_secs())));
+    assert!(signed[0].last() < signed[1].first());
+    assert!(signed[1][0] <= 12 + REVOCATION.as_secs());
+}
+
+#[test]
+fn a_process_whose_lease_has_ended_signs_again_once_it_reaches_its_peers() {
+    let mut net = running();
+    unlink(&mut net, 2..4);
+    net.run(30.0);
+    assert!(!net.signs(10) && !net.nodes[0].is_ready(net.now));
+    net.link(0, [2]);
+    net.run(0.25);
+    assert!(net.signs(10));
+}
+
+#[test]
+fn a_pause_renews_no_lease() {
+    let mut net = running();
+    net.now += LEASE;
+    // Its links still look live, and give it the answers to old questions.
+    net.tamper = Box::new(|_, message| {
+        if let Signing::Answer { testimony } = message {
+            testimony.nonce[15] ^= 1;
+        }
+    });
+    net.run(5.0);
+    assert!(!net.signs(10));
+}
+
+#[test]
+fn a_told_chain_goes_on_with_three_of_four_after_all_have_crashed_or_rebooted() {
+    for has_rebooted in [false, true] {
+        let mut net = running();
+        (0..4).for_each(|index| net.restart(index));
+        if has_rebooted {
+            let mut node = net.process(0);
+            node.read_disk_of(&net.nodes[0], net.now);
+            net.nodes[0] = node;
+        }
+        net.begin(10);
+        net.link(0, 1..3);
+        net.run(4.0);
+        assert_eq!(net.signs(10), !has_rebooted, "a reboot looks like a copy of the disk");
+        net.run(REVOCATION.as_secs_f64());
+        assert!(net.signs(10));
+    }
+}
+
+#[test]
+fn with_told_slots_an_old_or_empty_disk_refuses_a_slot_while_a_witness_is_away() {
+    for (is_restored, has_signed) in [(false, true), (true, true), (false, false)] {
+        let mut net = running();
+        let backup = net.nodes[0].clone();
+        net.restart(0);
+        net.begin(10);
+        net.link(0, 1..4);
+        net.run(1.0);
+        net.show(10, has_signed.then_some(3));
+        net.wipe(0);
+        if is_restored {
+            net.nodes[0].read_disk_of(&backup, net.now);
+        }
+        net.begin(10);
+        net.link(0, 1..3);
+        net.run(30.0);
+        assert_eq!([10, 11, 12].map(|slot| net.signs(slot)), [false, false, true]);
+        net.reachable = |_| true;
+        net.run(13.0);
+        assert_eq!([net.signs(10), net.signs(11)], [!has_signed, true]);
+    }
+}
+
+#[test]
+fn no_grant_is_given_before_it_is_synced_or_while_the_file_is_unread() {
+    for (index, news) in [(1, GrantNews::Saved), (2, GrantNews::Read(None))] {
+        let mut net = started(4);
+        net.nodes[1].is_stalled = true;
+        let Node { signer, members, .. } = &mut net.nodes[2];
+        signer.on_grant_news(net.now, members, &GrantNews::Unread);
+        net.link(0, 1..4);
+        net.run(12.0);
+        assert!(!net.signs(10) && net.nodes[0].signer.has_evidence(net.now));
+        let Node { signer, members, is_stalled, .. } = &mut net.nodes[index];
+        *is_stalled = false;
+        signer.on_grant_news(net.now, members, &news);
+        net.run(1.0);
+        assert!(net.signs(10));
+    }
+}
+
+#[test]
+fn a_liar_takes_no_turn_with_its_terms() {
+    let taken = Taken { until: Some(Slot::MAX), ..Taken::default() };
+    for size in [4, 300] {
+        for terms in [Terms::Held, Terms::Granted { taken, is_contested: true }] {
+            let mut net = Net::with(size, size, false);
+            net.begin(10);
+            net.link(0, 1..size);
+            net.report(0, Report::Message(PeerId(1), Box::new(Signing::Terms { terms }.into())));
+            net.run(0.25);
+            assert!(net.signs(10) && net.nodes[0].missed.is_none());
+        }
+    }
+}
+
+#[test]
+fn slots_that_were_taken_in_a_false_or_guessed_slot_are_given_back() {
+    for told in [Some(1_000_000), None] {
+        let mut net = running();
+        (1..4).for_each(|index| net.restart(index));
+        net.wipe(0);
+        net.nodes[0] = net.process(0);
+        told.into_iter().for_each(|slot| net.begin(slot));
+        net.link(0, 1..4);
+        net.run(30.0);
+        if told.is_some() {
+            net.slot = 10;
+            (0..4).for_each(|index| net.restart(index));
+            net.link(0, 1..4);
+        }
+        net.begin(20);
+        net.run(4.0);
+        assert_eq!([20, 21, 22].map(|slot| net.signs(slot)), [false, false, true]);
+    }
+}
+
+#[test]
+fn a_key_keeps_its_lease_with_30_percent_offline_and_behind_nat() {
+    // Among 100, only two thirds were asked at the start, and those are the ones that fail.
+    for (size, public, away) in [(3, 3, 1..2), (100, 100, 1..31), (10, 3, 1..4)] {
+        let mut net = Net::with(size, public, false);
+        net.begin(10);
+        net.link(0, 1..=2 * size / 3);
+        net.run(5.0);
+        net.link(0, 1..size);
+        unlink(&mut net, away);
+        for _ in 0..60 {
+            net.run(1.0);
+            assert!(net.signs(10), "{size}");
+        }
+    }
+}
+
+#[test]
+fn among_three_a_new_host_needs_both_peers_and_its_heirs_only_one() {
+    let mut net = Net::with(3, 3, false);
+    net.begin(10);
+    net.link(0, 1..3);
+    net.run(10.0);
+    let spare = net.process(0);
+    take_over(&mut net, spare, [1]);
+    net.run(30.0);
+    assert!(!net.signs(20), "the first process may have the other peer");
+    net.link(0, [2]);
+    net.run(2.0);
+    net.restart(0);
+    net.begin(10);
+    net.link(0, [1]);
+    net.run(12.0);
+    assert!(net.signs(20));
+}
+
+#[test]
+fn in_a_large_set_a_partitioned_process_needs_its_voters() {
+    let cases: [(Reachable, bool); 2] = [(|it| it % 3 == 0, false), (|it| it % 10 > 2, true)];
+    for (reachable, signs) in cases {
+        let mut net = Net { reachable: |_| true, ..Net::new(300) };
+        net.run(5.0);
+        net.begin(20);
+        unlink(&mut net, (1..300).filter(|&it| !reachable(it)));
+        net.reachable = reachable;
+        net.nodes[0].signer.on_partitioned(true);
+        net.run(30.0);
+        assert_eq!([net.signs(20), net.nodes[0].is_ready(net.now)], [signs; 2]);
+    }
+}
+
+#[test]
+fn in_a_large_set_a_new_host_waits_out_the_lease_of_the_last() {
+    let mut net = Net { reachable: |_| true, ..Net::with(300, 300, false) };
+    net.begin(10);
+    net.run(5.0);
+    net.show(3, 1..300);
+    let spare = net.process(0);
+    take_over(&mut net, spare, 1..300);
+    net.begin(20);
+    assert!(!net.signs(30));
+    net.run(REVOCATION.as_secs_f64());
+    assert_eq!([20, 21, 22].map(|slot| net.signs(slot)), [false, false, true]);
+}
+
+#[test]
+fn a_witness_that_has_had_a_spare_has_a_gap_only_if_that_has_served() {
+    for has_served in [true, false] {
+        let (mut net, spare) = pair(4, 4, false);
+        let first = net.nodes[0].clone();
+        if has_served {
+            take_over(&mut net, spare, 1..4);
+        }
+        net.wipe(0);
+        net.nodes[0] = first;
+        net.restart(0);
+        net.begin(10);
+        net.link(0, 1..4);
+        net.run(1.0);
+        assert_eq!(net.nodes[0].missed, has_served.then_some(12));
+    }
+}
+
+#[test]
+fn twins_that_start_together_and_split_the_grants_lose_no_slot() {
+    let mut net = started(4);
+    net.link(0, [1]);
+    net.run(0.25);
+    let mut pair = [net.nodes[0].clone(), net.process(0)];
+    net.wipe(0);
+    std::mem::swap(&mut net.nodes[0], &mut pair[1]);
+    net.begin(10);
+    net.link(0, [2]);
+    net.run(0.25);
+    std::mem::swap(&mut net.nodes[0], &mut pair[1]);
+    let [one, other] = &mut pair;
+    twins::introduce(one, other, net.now);
+    net.nodes[0] = pair.into_iter().find(|it| !it.signer.is_standby(net.now)).unwrap();
+    unlink(&mut net, 1..3);
+    net.link(0, 1..3);
+    net.run(4.0);
+    assert!(net.signs(10));
+}
+
+/// Validators 0 and 1 have spares. This side of a partition has one process of each, and validator 2.
+fn signs_beside_another_twin(spare_of: usize, reaches_all: bool) -> bool {
+    let mut net = Net::new(4);
+    (0..3).for_each(|index| net.link(index, index + 1..4));
+    net.run(10.0);
+    let spares = [0, 1].map(|index| {
+        let mut spare = net.process(index);
+        twins::introduce(&mut net.nodes[index], &mut spare, net.now);
+        spare
+    });
+    net.run(4.0);
+    net.wipe(spare_of);
+    net.nodes[spare_of] = spares[spare_of].clone();
+    if !reaches_all {
+        net.wipe(3);
+    }
+    net.run(3.0);
+    net.link(spare_of, [1 - spare_of, 2].into_iter().chain(reaches_all.then_some(3)));
+    net.run(3.0);
+    net.begin(20);
+    net.run(1.0);
+    net.signs(20)
+}
+
+#[test]
+fn a_validator_with_a_spare_does_not_vote_on_both_sides_of_a_partition() {
+    assert_ne!([0, 1].map(|spare_of| signs_beside_another_twin(spare_of, false)), [true; 2]);
+    assert_eq!([0, 1].map(|spare_of| signs_beside_another_twin(spare_of, true)), [true; 2]);
+}
+
+#[test]
+fn validators_that_all_have_spares_go_on_after_an_outage_or_a_restart_of_all() {
+    for have_restarted in [false, true] {
+        let mut net = started(4);
+        let link_all = |net: &mut Net| (0..2).for_each(|index| net.link(index, index + 1..3));
+        link_all(&mut net);
+        net.run(10.0);
+        for index in 0..3 {
+            let mut spare = net.process(index);
+            twins::introduce(&mut net.nodes[index], &mut spare, net.now);
+        }
+        net.run(4.0);
+        net.now += Duration::from_secs(30);
+        (0..3).filter(|_| have_restarted).for_each(|index| net.restart(index));
+        link_all(&mut net);
+        net.begin(10);
+        net.run(10.0);
+        assert!(net.signs(10), "{have_restarted}");
+    }
+}
