@@ -143,7 +143,7 @@ impl Keeper {
         takes_part && slot >= first_due.min(self.repairing.first_attended_slot)
     }
 
-    /// Claims a copy of a block. If its header is accepted, and the chain has only outrun it, it has its events.
+    /// Claims a copy of a block. If its header is accepted, and is only too old or too early for the live slots, it has its events.
     pub(super) fn claim_copy(
         &mut self,
         cx: &mut Cx,
@@ -156,7 +156,7 @@ impl Keeper {
         self.ledger.claim(cx.now, header.commitment, claim);
         if is_accepted
             && is_new
-            && header.slot < *cx.members.live_slots().start()
+            && !cx.members.live_slots().contains(&header.slot)
             && cx.members.has_slot(header.slot, &header.proposer) != Some(false)
             && self.expiry.in_step_from.is_some()
             && self.owes_verdicts(cx, header.slot)

@@ -188,6 +188,8 @@ impl Monitor {
             is_outvoted,
             confirmed_epoch,
             unknown_set_from: view.unknown_set_from,
+            shared_from: self.unknown_sets.shared_from(),
+            lacked_past: self.unknown_sets.lacked_past(),
             missed_sets: self.unknown_sets.missed(),
             is_set_named: (is_awake && view.is_sure_of_set(members)) || confirmed_epoch.is_some(),
         }

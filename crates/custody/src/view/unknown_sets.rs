@@ -19,12 +19,16 @@ use crate::links::is_follower;
 
 /// So many of one peer's sets are noted. The first and the last always are, so this node then doubts all between.
 const MAX_LACKED: usize = 64;
+/// No node holds more sets whose slots have passed.
+const MAX_PAST: usize = 256;
 
 /// What one peer has said. It outlasts the link, and is replaced by the next link's first word.
 #[derive(Clone, Debug, Default)]
 struct Word {
     /// The first slots of the peer's sets that this node lacks.
     lacked: BTreeSet<Slot>,
+    /// Those of the latest past sets that the peer has named.
+    past: BTreeSet<Slot>,
     is_outdated: bool,
 }
 
@@ -35,17 +39,14 @@ pub struct UnknownSets {
     /// One for each admitted validator or upstream at most.
     words: BTreeMap<PeerId, Word>,
     missed: Option<[Slot; 2]>,
+    lacked_past: Option<[Slot; 2]>,
+    shared_from: Option<Slot>,
 }
 
-/// True if a set that begins here is missing, and may have a retained or future slot. No node
-/// takes a set from before its first.
+/// True if a set that begins here is missing, and may have a retained or future slot.
 fn is_lacked(members: &Membership, first_slot: Slot) -> bool {
-    first_slot > first_retained(members) && !members.has_epoch(first_slot)
-}
-
-/// Where the oldest set begins that a chain must give to an emptied node.
-fn first_retained(members: &Membership) -> Slot {
-    members.epoch_of(members.oldest_slot()).unwrap_or(&members.epochs()[0]).first_slot()
+    let oldest = members.epoch_of(members.oldest_slot());
+    oldest.is_none_or(|it| it.first_slot() < first_slot) && !members.has_epoch(first_slot)
 }
 
 /// True if this node can link to only a part of a small set, and these peers are most of its links, by number and by stake.
@@ -70,6 +71,16 @@ impl UnknownSets {
         self.missed
     }
 
+    /// The same for those that have no retained slot.
+    pub fn lacked_past(&self) -> Option<[Slot; 2]> {
+        self.lacked_past
+    }
+
+    /// From this slot on, this node has all the past sets that an honest peer has.
+    pub fn shared_from(&self) -> Option<Slot> {
+        self.shared_from
+    }
+
     pub fn on_report(&mut self, cx: &mut Cx, report: &Report) {
         match report {
             Report::LinkUp(peer) => {
@@ -80,6 +91,12 @@ impl UnknownSets {
             Report::Message(peer, message) if !is_follower(*peer) => match &**message {
                 Control::Lookup { message: Lookup::PastSets { first_slots } } => {
                     self.on_named(cx, *peer, first_slots.0.iter().copied());
+                    let past = &mut self.words.entry(*peer).or_default().past;
+                    past.extend(&first_slots.0);
+                    if let Some(&first) = past.iter().nth_back(MAX_PAST - 1) {
+                        *past = past.split_off(&first);
+                    }
+                    self.review(cx);
                 }
                 Control::Lookup { message: Lookup::Setup { setup } } => {
                     self.on_setup(cx, *peer, setup);
@@ -128,7 +145,8 @@ impl UnknownSets {
     pub fn on_chain(&mut self, cx: &mut Cx) {
         let (members, current) = (cx.members, cx.members.current_epoch().first_slot());
         let first_slots = members.epochs().iter().map(|epoch| epoch.first_slot());
-        let oldest = first_retained(members);
+        // A fast chain has left sets behind whose blocks are still owed.
+        let oldest = members.epoch_of(members.oldest_with_epoch()).map_or(0, |it| it.first_slot());
         let own = Vec::from_iter(first_slots.filter(|it| (oldest..current).contains(it)));
         let new =
             Vec::from_iter(own.iter().copied().filter(|it| self.own.binary_search(it).is_err()));
@@ -138,7 +156,9 @@ impl UnknownSets {
         self.own = own;
         self.words.retain(|&peer, word| {
             word.lacked.retain(|&first_slot| is_lacked(members, first_slot));
-            cx.is_follower() || (!word.lacked.is_empty() && members.admits(peer))
+            word.past.retain(|&first_slot| first_slot >= members.epochs()[0].first_slot());
+            let is_empty = word.lacked.is_empty() && word.past.is_empty();
+            cx.is_follower() || (!is_empty && members.admits(peer))
         });
         self.review(cx);
     }
@@ -153,26 +173,37 @@ impl UnknownSets {
     fn review(&mut self, cx: &mut Cx) {
         let before = self.missed;
         let current = cx.members.current_epoch().first_slot();
-        let first = self.honest_min(cx, |lacked| lacked.range(..current).next().copied());
-        let last = self
-            .honest_min(cx, |lacked| lacked.range(..current).next_back().map(|&it| Reverse(it)));
-        self.missed =
-            first.zip(last).map(|(first, Reverse(last))| [first.min(last), first.max(last)]);
+        self.missed = self.honest_span(cx, |word| word.lacked.range(..current));
+        let is_outrun = |it: &&Slot| !cx.members.has_epoch(**it) && !is_lacked(cx.members, **it);
+        self.lacked_past = self.honest_span(cx, |word| word.past.iter().filter(is_outrun));
         for link in cx.links.all.iter().filter(|_| self.missed != before) {
             self.tell_missed(cx, link.peer);
         }
+        self.shared_from = self.honest_min(cx, |word| {
+            word.past.iter().rev().take_while(|&&it| cx.members.has_epoch(it)).last().copied()
+        });
         cx.env.view.unknown_set_from =
-            self.honest_min(cx, |lacked| lacked.range(current..).next().copied());
+            self.honest_min(cx, |word| word.lacked.range(current..).next().copied());
+    }
+
+    /// The first and the last of those among each peer's `sets` that an honest peer must have named.
+    fn honest_span<'a, I: DoubleEndedIterator<Item = &'a Slot>>(
+        &'a self,
+        cx: &Cx,
+        sets: impl Fn(&'a Word) -> I,
+    ) -> Option<[Slot; 2]> {
+        let first = self.honest_min(cx, |word| sets(word).next())?;
+        let Reverse(last) = self.honest_min(cx, |word| sets(word).next_back().map(Reverse))?;
+        Some([*first.min(last), *first.max(last)])
     }
 
     /// The least value such that the peers which have named it, or a lesser one, cannot all be liars.
-    fn honest_min<T: Ord>(
-        &self,
+    fn honest_min<'a, T: Ord>(
+        &'a self,
         cx: &Cx,
-        value: impl Fn(&BTreeSet<Slot>) -> Option<T>,
+        value: impl Fn(&'a Word) -> Option<T>,
     ) -> Option<T> {
-        let named =
-            self.words.iter().filter_map(|(&peer, word)| Some((value(&word.lacked)?, peer)));
+        let named = self.words.iter().filter_map(|(&peer, word)| Some((value(word)?, peer)));
         let mut peers = IndexSet::EMPTY;
         BTreeSet::from_iter(named).into_iter().find_map(|(value, peer)| {
             peers.insert(peer.0);

@@ -18,6 +18,7 @@ mod http;
 #[cfg(feature = "http")]
 mod overload;
 mod proposers;
+mod returns;
 #[path = "../../../lab/tests/storage/rig.rs"]
 #[expect(dead_code, reason = "the store's own tests use the rest")]
 mod rig;

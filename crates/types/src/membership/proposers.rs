@@ -101,15 +101,20 @@ impl Membership {
             || (self.held_from.min(self.oldest_slot())..=last()).contains(&slot)
     }
 
+    /// The same, unless this node lacks an outrun set that may be that slot's.
+    fn trusted_schedule(&self, slot: Slot) -> Option<&Arc<Epoch>> {
+        self.schedule_of(slot).filter(|_| !self.is_in_lacked_past(slot))
+    }
+
     /// The keys that may publish in `slot`, as far as they are known.
     pub fn proposers(&self, slot: Slot) -> Vec<PublicKey> {
-        let scheduled = self.schedule_of(slot).map(|epoch| epoch.proposers(slot));
+        let scheduled = self.trusted_schedule(slot).map(|epoch| epoch.proposers(slot));
         scheduled.into_iter().flatten().chain(self.valid_names(slot)).collect()
     }
 
     /// Whether `key` may publish in `slot`. There is no answer while it may yet be named or scheduled.
     pub fn has_slot(&self, slot: Slot, key: &PublicKey) -> Option<bool> {
-        let epoch = self.schedule_of(slot)?;
+        let epoch = self.trusted_schedule(slot)?;
         if !epoch.is_told() {
             epoch.schedules(slot, key)
         } else if self.valid_names(slot).any(|named| named == *key) {

@@ -12,6 +12,7 @@ impl Membership {
     pub fn set_standing(&mut self, standing: Standing) {
         // Peers name only their retained sets. Older ones stay known if this node has never lost track.
         let oldest = self.epoch_of(self.oldest_slot()).map_or(0, |epoch| epoch.first_slot());
+        let oldest = oldest.min(standing.shared_from.unwrap_or(oldest));
         self.named = match self.named {
             // The step to the current slot may have been the pause that has ended the peers' word.
             Some([from, until]) if !standing.is_set_named => {
@@ -48,10 +49,18 @@ impl Membership {
 
     /// True if peers have shown that `slot` may belong to a later set than this node has for it.
     pub fn is_in_unknown_set(&self, slot: Slot) -> bool {
-        let own = self.epoch_of(slot).map(|epoch| epoch.first_slot());
         let coming = self.standing.unknown_set_from.map(|first| [first; 2]);
         let mut unknown = coming.into_iter().chain(self.standing.missed_sets);
-        unknown.any(|[first, last]| first <= slot && own < Some(last))
+        unknown.any(|sets| self.may_be_in(sets, slot))
+    }
+
+    /// The same for the sets of slots that are no longer retained. A chain need not give those again.
+    pub(super) fn is_in_lacked_past(&self, slot: Slot) -> bool {
+        self.standing.lacked_past.is_some_and(|sets| self.may_be_in(sets, slot))
+    }
+
+    fn may_be_in(&self, [first, last]: [Slot; 2], slot: Slot) -> bool {
+        first <= slot && self.epoch_of(slot).is_none_or(|own| own.first_slot() < last)
     }
 
     /// True if a block of `slot` may be certified by the stakes of `epoch`, which is this node's set for it.

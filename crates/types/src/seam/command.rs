@@ -105,6 +105,10 @@ pub struct Standing {
     pub unknown_set_from: Option<Slot>,
     /// Where the first and the last begin of the past sets that an honest validator has, and this node lacks.
     pub missed_sets: Option<[Slot; 2]>,
+    /// The same for the sets that have no retained slot, though a fast chain may still owe their blocks.
+    pub lacked_past: Option<[Slot; 2]>,
+    /// From this slot on, this node has all the past sets that an honest validator has named.
+    pub shared_from: Option<Slot>,
     /// True while the peers that would know of another set are within reach, and have named this node's.
     pub is_set_named: bool,
 }

@@ -1,0 +1,133 @@
+//! A node that has restarted or lagged answers as its peers do.
+
+use swell_node::*;
+
+use crate::common::{
+    Cluster, PATIENCE, advance, block, eventually, header_of, key, next_named, ready,
+};
+
+async fn certified(node: &Node, slot: Slot) -> AnyCertificate {
+    let root = node.publish(slot, block(1, 100_000)).await.unwrap().root();
+    node.certificate(root, Threshold::TwoThirds, PATIENCE).await.unwrap()
+}
+
+/// Has a block certified in slot 10, in a set of slots 5 to 19, and then runs on to slot 150 at once.
+async fn outrun(cluster: &Cluster, nodes: &[Node]) -> AnyCertificate {
+    for node in nodes {
+        let set = |first_slot| Cluster::set(first_slot, &cluster.validators);
+        node.set_validators(set(5).taking(Turns::Listed(vec![1]))).await.unwrap();
+        node.set_validators(set(20)).await.unwrap();
+    }
+    advance(nodes, 10).await;
+    ready(nodes).await;
+    let certificate = certified(&nodes[1], 10).await;
+    for slot in 11..=150 {
+        advance(nodes, slot).await;
+    }
+    certificate
+}
+
+async fn restart(cluster: &Cluster, node: &Node) -> Node {
+    node.shutdown().await;
+    let node = cluster.builder(3).start().unwrap();
+    node.advance_slot(150).await.unwrap();
+    node
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restarted_node_verifies_by_a_set_that_the_chain_has_outrun() {
+    let cluster = Cluster::new(4);
+    let nodes = cluster.start().await;
+    let certificate = outrun(&cluster, &nodes).await;
+    let node = restart(&cluster, &nodes[3]).await;
+    node.ready().await.unwrap();
+    node.verify_certificate(certificate).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wiped_node_judges_no_header_by_an_older_set_than_one_that_the_chain_has_outrun() {
+    let cluster = Cluster::new(4);
+    let nodes = cluster.start().await;
+    let certificate = outrun(&cluster, &nodes).await;
+    nodes[3].shutdown().await;
+    std::fs::remove_dir_all(cluster.data_dir(3)).unwrap();
+    let node = restart(&cluster, &nodes[3]).await;
+    node.set_validators(Cluster::set(20, &cluster.validators)).await.unwrap();
+    node.ready().await.unwrap();
+    let header = *certificate.header();
+    assert_eq!(header_of(&node, header.id().root).await, Some(header));
+    let verdict = node.verify_certificate(certificate).await;
+    assert!(matches!(verdict, Err(Error::NoValidatorSet(10))), "{verdict:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "slot 11")]
+async fn known_issue_w119_after_a_restart_an_empty_slot_outlasts_the_block_before_it() {
+    let cluster = Cluster::new(4);
+    let nodes = cluster.start().await;
+    outrun(&cluster, &nodes).await;
+    let node = restart(&cluster, &nodes[3]).await;
+    node.ready().await.unwrap();
+    for (slot, blocks) in [(10, 1), (11, 0)] {
+        assert_eq!(
+            node.slot_blocks(slot).await.unwrap().map(|it| it.blocks.len()),
+            Some(blocks),
+            "slot {slot}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wiped_leaver_takes_back_a_block_that_the_next_set_has_published_again() {
+    let cluster = Cluster::new(5);
+    let (nodes, next) = (cluster.start().await, Cluster::set(4, &cluster.validators[..4]));
+    for node in &nodes {
+        node.set_validators(next.clone()).await.unwrap();
+    }
+    let root = certified(&nodes[0], 0).await.header().id().root;
+    advance(&nodes, 4).await;
+    certified(&nodes[0], 4).await;
+    advance(&nodes, 10).await;
+    nodes[4].shutdown().await;
+    std::fs::remove_dir_all(cluster.data_dir(4)).unwrap();
+    let leaver = cluster.builder(4).then(next).slot(10).start().unwrap();
+    leaver.ready().await.unwrap();
+    assert!(!leaver.custody(root).unwrap().is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_round_that_is_listed_before_the_chain_comes_near_it_has_its_events() {
+    let cluster = Cluster::new(5);
+    let set = Cluster::set(0, &cluster.validators).taking(Turns::Told);
+    let nodes = [0, 1, 2, 3, 4].map(|at| cluster.builder_in(at, set.clone()).start().unwrap());
+    advance(&nodes, 1).await;
+    ready(&nodes).await;
+    let mut events = nodes[4].events();
+    advance(&nodes[..4], 3).await;
+    for node in &nodes[..4] {
+        node.set_proposer(4, key(0).public()).await.unwrap();
+    }
+    let root = certified(&nodes[0], 4).await.header().id().root;
+    eventually(async || nodes[4].custody(root).is_ok_and(|held| !held.is_empty())).await;
+    advance(&nodes, 9).await;
+    next_named(&mut events, "available").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_denies_nothing_while_a_set_from_before_its_first_is_retained() {
+    let cluster = Cluster::new(5);
+    let next = Cluster::set(5, &cluster.validators[1..]);
+    let start = |at| cluster.builder_for(at, &cluster.validators[..4]).then(next.clone());
+    let mut nodes = Vec::from_iter((0..4).map(|at| start(at).start().unwrap()));
+    ready(&nodes).await;
+    advance(&nodes, 20).await;
+    nodes.push(cluster.builder_in(4, next).slot(20).start().unwrap());
+    ready(&nodes).await;
+    let unknown = Root::from_bytes([1; 32]);
+    let answer = nodes[4].header(unknown).await;
+    assert!(matches!(answer, Err(Error::CatchingUp)), "{answer:?}");
+    for slot in 21..130 {
+        advance(&nodes, slot).await;
+    }
+    assert_eq!(header_of(&nodes[4], unknown).await, None);
+}
