@@ -83,7 +83,8 @@ impl Fetches {
         self.get(root).map(|fetch| Label::of_root(fetch.commitment, fetch.header))
     }
 
-    fn since(&self, root: Root) -> Option<Time> {
+    /// Since when a client has waited for this root.
+    pub fn since(&self, root: Root) -> Option<Time> {
         self.orders.get(&root)?.since()
     }
 

@@ -43,7 +43,7 @@ impl Fetches {
 
         let mut may_start = transfers.has_window_to_fetch();
         let mut may_rescue = transfers.has_window_for_overdue();
-        let mut may_read = true;
+        let (mut may_read, mut may_pass) = (true, true);
         let mut batch = None;
         let mut places = transfers.places(cx.now, |root| self.is_requested(root));
         for root in waiting {
@@ -60,8 +60,10 @@ impl Fetches {
             let holders = if may_start { 0 } else { transfers.holders_sought() };
             let Some(goal) = order.pursue(cx, holders, env) else { continue };
             let commitment = order.fetch.commitment;
+            let is_passed =
+                may_pass && order.since().is_some_and(|it| transfers.has_been_passed(it));
             let has_window = may_start
-                || (may_rescue && self.is_overdue(cx.now, root))
+                || ((may_rescue || is_passed) && self.is_overdue(cx.now, root))
                 || batch.as_ref().is_some_and(|it: &Batch| it.has_room(commitment, env));
             if has_window && self.try_start(cx, root, goal, &mut places, env) {
                 if may_start {
@@ -69,7 +71,7 @@ impl Fetches {
                     batch = Some(Batch::new(self.orders.keys().copied().filter(is_coming), env));
                 }
                 batch.iter_mut().for_each(|batch| batch.add(commitment, env));
-                (may_start, may_rescue) = (false, false);
+                (may_start, may_rescue, may_pass) = (false, false, false);
             } else {
                 self.queue(root);
             }

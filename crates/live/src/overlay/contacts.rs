@@ -272,6 +272,11 @@ impl Contacts {
         claim.filter(|&rate| rate > 0.0)
     }
 
+    /// True if a contact says that live blocks are queued for it.
+    pub fn claims_backlog(&self, peer: PeerId) -> bool {
+        self.loads.get(&peer).is_some_and(|load| load.backlog_ms > 0)
+    }
+
     pub(super) fn on_link_down(&mut self, peer: PeerId) {
         self.loads.remove(&peer);
     }

@@ -75,6 +75,8 @@ pub(crate) struct CostModel {
     /// What the slowest validators say of their downlinks, once most are known. Liars can lower it, but
     /// hardly raise it.
     pub slow_downlink: Option<f64>,
+    /// The most that the pace can be, however fast the downlinks are that are not known.
+    pub max_pace: f64,
 }
 
 impl CostModel {
@@ -94,12 +96,16 @@ impl CostModel {
         let is_known = 2 * downlinks.len() > uplinks.len();
         let slow_downlink = is_known.then(|| quantile(&mut downlinks, SLOW_SHARE));
         let pace = slow_downlink.unwrap_or(0.0).clamp(MIN_PACE * mean_uplink, mean_uplink);
-        Self { tuning, max_uplink, mean_uplink, pace, slow_downlink }
+        downlinks.resize(uplinks.len(), f64::INFINITY);
+        let max_pace =
+            quantile(&mut downlinks, SLOW_SHARE).clamp(MIN_PACE * mean_uplink, mean_uplink);
+        Self { tuning, max_uplink, mean_uplink, pace, slow_downlink, max_pace }
     }
 
-    /// The pace, or the mean uplink while too few downlinks are known to say.
+    /// The pace, or the most that it can be while too few downlinks are known to say. Under load only the slow ones
+    /// may ever be measured.
     pub fn likely_pace(&self) -> f64 {
-        if self.slow_downlink.is_some() { self.pace } else { self.mean_uplink }
+        if self.slow_downlink.is_some() { self.pace } else { self.max_pace }
     }
 
     /// The blocks that a member uploads as a provider, if it `claims` so many.

@@ -110,6 +110,7 @@ impl Live {
         self.ask_for_slices();
         let is_overdue = |root| self.fetches.is_overdue(now, root);
         self.transfers.review_overdue(&mut self.cx, is_overdue, env!(self));
+        self.transfers.review_line(|root| self.fetches.since(root));
         self.transfers.review_scarce(|root| self.fetches.is_scarce(now, root, env!(self)));
         let is_busy =
             self.transfers.tick(&mut self.cx, |root| self.fetches.is_requested(root), env!(self))

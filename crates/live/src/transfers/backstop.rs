@@ -34,7 +34,7 @@ const TURN_TIMES: u32 = 3;
 /// In bytes a second, whatever is believed. It brings one batch in each window.
 const LEAST_RATE: f64 = 64e3;
 /// So many old blocks share the window in equal parts. If all did, a backlog on a slow link would be fetched all at once.
-const MAX_SHARING: usize = 4;
+pub(super) const MAX_SHARING: usize = 4;
 
 /// True if nothing queues or is dropped in front of the downlink.
 pub(super) fn is_clear(capacity: &Capacity) -> bool {
@@ -83,18 +83,17 @@ impl Transfers {
         self.room >= Room::ForOverdue
     }
 
-    /// The overdue blocks that share the window in equal parts: the live ones, and old ones that
-    /// have had their time. The others take theirs in order, and a liar's decoy would use it up for long.
+    /// The old blocks that share the window in equal parts with the overdue live ones: the first in line that have had
+    /// their time, or are ahead of one that has. The others take theirs in order, and a liar's decoy would use it up for long.
     pub(super) fn longest_overdue(&self, now: Time, last: &[Alias]) -> Vec<Alias> {
-        let has_had_time = |transfer: &&Transfer| {
+        let has_had_time = |transfer: &Transfer| {
             let since = transfer.fetcher().and_then(Fetcher::overdue_since);
             since.is_some_and(|since| (now - since).as_secs_f64() >= TIME_LEFT_S)
         };
-        let live = self.memory.iter().filter(|t| t.is_live() && t.is_overdue());
-        let old =
-            self.memory.iter().filter(|t| !t.is_live() && t.has_backstop()).filter(has_had_time);
-        let old = old.filter(|t| !last.contains(&t.alias()));
-        live.chain(old.take(MAX_SHARING)).map(Transfer::alias).collect()
+        let old = || self.in_line().filter(|(_, t)| t.has_backstop() && !last.contains(&t.alias()));
+        let latest = old().rfind(|(_, t)| has_had_time(t)).map(|(asked_at, _)| asked_at);
+        let due = old().filter(|&(asked_at, t)| Some(asked_at) < latest || has_had_time(t));
+        due.take(MAX_SHARING).map(|(_, transfer)| transfer.alias()).collect()
     }
 
     /// The least rate of all overdue blocks together, where live ones leave the `spare` share of the downlink.

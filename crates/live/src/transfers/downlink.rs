@@ -200,9 +200,12 @@ impl Transfers {
         let window_s = millis(self.tuning.fetcher.window_ms).as_secs_f64();
         let full = downlink * window_s;
         let old_bytes = (spare * full).max(overdue_rate * window_s) as usize;
-        let starved = self.longest_overdue(now, &last);
-        let starved_part = old_bytes / starved.len().max(1);
+        let mut starved = self.longest_overdue(now, &last);
+        // The budget does not limit live blocks, so they need no turn at its least rate.
         let served = starved.get(self.ticks / TURN_TICKS % starved.len().max(1)).copied();
+        let live = self.memory.iter().filter(|t| t.is_live() && t.is_overdue());
+        starved.extend(live.map(Transfer::alias));
+        let starved_part = old_bytes / starved.len().max(1);
         let fetchers = self.memory.iter().filter_map(Transfer::fetcher);
         let slow: IndexSet = fetchers.flat_map(Fetcher::slow_holders).map(|peer| peer.0).collect();
         let full_window = Window {
@@ -227,9 +230,14 @@ impl Transfers {
             false if last.contains(&alias) => WindowTurn::Last,
             false => WindowTurn::Usual,
         };
+        let positions = self.positions_by_line();
         for turn in [WindowTurn::Starved, WindowTurn::Usual, WindowTurn::Last] {
-            for transfer in self.memory.iter_mut().filter(|it| turn_of(it.alias()) == turn) {
+            for &position in &positions {
+                let (transfer, _) = self.memory.split_at(position);
                 let alias = transfer.alias();
+                if turn_of(alias) != turn {
+                    continue;
+                }
                 let window = match transfer.tier() {
                     Tier::Old if transfer.has_backstop() => Some(&mut old_window),
                     Tier::Old if clients_wait && !is_requested(transfer.id().root) => None,

@@ -24,6 +24,7 @@ mod env;
 mod feeds;
 mod fetcher;
 mod inflow;
+mod line;
 mod loans;
 mod memory;
 mod outage;
@@ -110,6 +111,8 @@ pub(crate) struct Transfers {
     budget: Budget,
     /// The overdue blocks that everybody seeks, and that only one peer claims.
     scarce: Vec<Root>,
+    /// The old blocks that clients wait for, and since when, in that order.
+    line: Vec<(Time, Alias)>,
     reservations: Reservations,
     delays: Delays,
     presence: Presence,
@@ -141,6 +144,7 @@ impl Transfers {
             window_full_at: Time::ZERO,
             budget: Budget::default(),
             scarce: Vec::new(),
+            line: Vec::new(),
             reservations: Reservations::default(),
             delays: Delays::default(),
             presence: Presence::default(),

@@ -63,7 +63,10 @@ impl Transfers {
                 let is_by_name = it.fetcher().is_some_and(|it| !it.follows_lanes());
                 it.id().slot < newest.min(returned.saturating_add(is_by_name.into()))
             };
-            self.memory.change_where(|it| is_awaited(it) && is_missed(it), |it| it.retire(cx));
+            self.memory.change_where(
+                |it| is_awaited(it) && is_missed(it),
+                |it| it.retire_as_missed(cx, env),
+            );
         }
     }
 

@@ -120,6 +120,8 @@ pub(super) struct Transfer {
     /// The peers that are sending pieces, and those that were told to stop.
     senders: IndexSet,
     stopped: IndexSet,
+    /// If the block was missed in an outage, the peers that would send it unasked once they are linked.
+    unstopped: IndexSet,
 }
 
 /// Changes of state.
@@ -143,6 +145,7 @@ impl Transfer {
             announced: IndexSet::EMPTY,
             senders: IndexSet::EMPTY,
             stopped: IndexSet::EMPTY,
+            unstopped: IndexSet::EMPTY,
             limit: None,
             whole: None,
             draft: None,
@@ -492,7 +495,7 @@ impl Transfer {
         if window.is_some() {
             self.ask_if_short(cx, env);
         }
-        self.raise_limit_if_overdue(cx);
+        self.raise_limit_if_overdue(cx, env);
         self.tend_ration(cx, env);
         self.report_if_due(cx, env);
         match (&mut self.state, window) {

@@ -51,3 +51,9 @@ fn load_costs_by_its_square_and_far_more_where_the_member_would_be_overloaded() 
     assert_near(plentiful.relayed(0.0, 3e6), 3.0 * usual_load);
     assert_near(plentiful.relayed(9.0, 3e6), 9.0);
 }
+
+#[test]
+fn a_slow_downlink_bounds_the_likely_pace_though_most_others_are_not_known() {
+    assert_near(model(&[(1000, 0), (1000, 0), (1000, 0), (1000, 500)]).likely_pace(), 5e5);
+    assert_near(model(&[(1000, 0), (1000, 0), (1000, 0), (1000, 9000)]).likely_pace(), 1e6);
+}

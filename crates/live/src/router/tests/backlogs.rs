@@ -153,3 +153,21 @@ fn live_blocks_do_not_push_a_missed_one_out_of_memory() {
     });
     assert_eq!((come.len(), node.swarm().counters().dropped.get(Dropped::Transfer)), (1, 0));
 }
+
+#[test]
+fn the_block_that_was_asked_for_first_does_not_wait_for_those_that_were_found_sooner() {
+    let (mut node, blocks) = (Scripted::ready(4, SLOT), old_blocks(14));
+    let (first, later) = blocks.split_at(1);
+    // The later ones have each begun, as live blocks that became old have.
+    for block in later {
+        node.handle(News::Listed(block.header.into()));
+        let live = &mut **node.swarm_mut();
+        let id = live.open_root(crate::label::Label::of_root(block.header.commitment, None));
+        let record = live.catalog.get(id).unwrap();
+        live.transfers.fetch(&mut live.cx, record, crate::seam::Goal::Block, env!(live));
+    }
+    let mut holder = Holder::new(PEER, &blocks, 2);
+    let come = come(&mut node, &blocks, ms(60_000), |node, seen| holder.step(node, seen));
+    let place = come.iter().position(|&root| root == first[0].id().root).unwrap();
+    assert!(place < 4, "{place} blocks have passed it");
+}

@@ -411,7 +411,8 @@ impl Fetcher {
         if let Some(lanes) = &mut self.lanes {
             return lanes.tick(cx, held, &view_for(lanes, env));
         }
-        self.rescue.iter_mut().for_each(|rescue| rescue.review(cx.now, held, window));
+        let is_asking = !self.requests.is_empty();
+        self.rescue.iter_mut().for_each(|it| it.review(cx.now, held, window, is_asking));
         self.check_deadlines(cx, held, window, env);
         let lookup = env.holders.get(self.id().root);
         let is_short = match lookup {

@@ -30,7 +30,7 @@ impl Fetcher {
         &mut self,
         cx: &mut Cx,
         held: &Verified,
-        window: &Window,
+        window: &mut Window,
         env: &Env,
     ) {
         // A rescue waits for nobody, so it can leave a busy holder its time.
@@ -53,6 +53,9 @@ impl Fetcher {
             if is_late {
                 debug!(block = ?id, ?peer, "a holder is late");
                 cx.send(peer, Message::Stop(id));
+                // What is called off has cost the downlink nothing.
+                window.tokens +=
+                    f64::from(request.chunks.len()) * held.layout().chunk_bytes() as f64;
                 // A holder that is sending other blocks is busy, which is no fault.
                 let sent_at = env.peers.capacity.useful_at(peer).filter(|_| window.is_yielding);
                 if sent_at.is_none_or(|at| cx.now - at > BATCH_TIME) {

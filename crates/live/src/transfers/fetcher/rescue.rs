@@ -104,11 +104,15 @@ impl Rescue {
         self.delivered.keys().map(|&peer| (peer, self.credit(peer)))
     }
 
-    pub fn review(&mut self, now: Time, held: &Verified, window: &Window) {
+    /// Only the time counts in which the fetch `is_asking`, or could ask. One that waits for its turn is not starved, and
+    /// its rescue would bring chunks twice over a link that is full.
+    pub fn review(&mut self, now: Time, held: &Verified, window: &Window, is_asking: bool) {
         let elapsed = now - std::mem::replace(&mut self.aged_at, now);
         let kept = MEMORY_S / (MEMORY_S + elapsed.as_secs_f64());
         self.delivered.values_mut().for_each(|chunks| *chunks *= kept);
-        if now >= self.check_at {
+        if !is_asking && window.bytes < held.layout().chunk_bytes() {
+            self.check_at = (self.check_at + elapsed).min(now + CHECK);
+        } else if now >= self.check_at {
             self.check_at = now + CHECK;
             self.checks += 1;
             if self.checks.is_multiple_of(ROUND_OF_CHECKS) {

@@ -452,9 +452,36 @@ fn a_fetch_that_is_asked_to_give_way_is_still_found_starved_whether_that_lasts_o
                 slow: &rig.slow,
                 tokens: f64::INFINITY,
             };
-            rig.fetcher.rescue.as_mut().unwrap().review(now, &rig.held, &window);
+            rig.fetcher.rescue.as_mut().unwrap().review(now, &rig.held, &window, true);
             rig.fetcher.is_starved().then_some(now - began_at)
         });
         assert!((ms(2000)..ms(4000)).contains(&starved_after.unwrap()), "{period}");
     }
+}
+
+#[test]
+fn a_fetch_that_has_only_waited_for_its_turn_is_not_starved() {
+    let mut rig = Rig::from(&[A, B]);
+    rig.fetcher.set_overdue(rig.world.now(), true, &rig.held);
+    let mut is_starved_after = |ticks, window| {
+        rig.window = window;
+        (0..ticks).any(|_| {
+            rig.world.wait(ms(25));
+            rig.tick();
+            rig.fetcher.is_starved()
+        })
+    };
+    assert!(!is_starved_after(23, 0) && !is_starved_after(20, 9999));
+    assert!(is_starved_after(5, 9999), "its holders have now had their time");
+}
+
+#[test]
+fn a_request_that_is_called_off_returns_its_tokens() {
+    let mut rig = Rig::from(&[A]);
+    rig.tick();
+    rig.world.wait(2 * BATCH_TIME);
+    let (is_yielding, may_hedge, slow) = (false, true, &rig.slow);
+    let mut window = Window { bytes: 0, tokens: 0.0, is_yielding, may_hedge, slow };
+    rig.world.call(|cx, env| rig.fetcher.tick(cx, &rig.held, &mut window, env));
+    assert_eq!(window.tokens as u64, rig.block.layout().block_bytes());
 }

@@ -284,3 +284,47 @@ fn a_large_block_is_not_taken_to_have_stalled_while_the_current_slots_overtakes_
     }
     assert!(rig.get(large.header).unwrap().fetcher().unwrap().follows_lanes());
 }
+
+#[test]
+fn a_block_that_was_missed_is_stopped_at_lane_mates_that_have_yet_to_send_any() {
+    let mut rig = Rig::new();
+    rig.call(|transfers, cx, env| transfers.review_presence(cx.now, env));
+    let [missed, new] =
+        [SLOT - 1, SLOT].map(|slot| header_by(PROPOSER, slot, 30_000_000, slot as u8));
+    rig.world.peers.capacity.guess(None, Some(1e6));
+    rig.announce(missed);
+    rig.announce(new);
+    let sent = rig.tick_after(NANO).sent();
+    assert!(!rig.is_live(missed) && rig.is_live(new));
+    let stop = |mate| (mate, crate::wire::Message::Stop(missed.id()));
+    assert!(rig.world.mates().into_iter().all(|mate| sent.contains(&stop(mate))));
+}
+
+#[test]
+fn a_quota_is_raised_for_a_monitor_that_is_short_unless_it_has_a_backlog() {
+    let gets_more_seeds = |backlog_ms| {
+        let (mut rig, block) = (Rig::new(), Sample::new(SLOT, 64).mine_in(SLOT + 50));
+        rig.world.begin_slot(SLOT + 50);
+        rig.publish(&block);
+        let (quota, tuning) = (Some(1.1), crate::Tuning::default());
+        let quota =
+            crate::transfers::quota::Quota { relays: quota, seeds: quota, needed_seeds: None };
+        let own = rig.transfers.memory.get_mut(block.id()).unwrap();
+        own.limit_to_quota(quota, (tuning.quota, tuning.limit));
+        let load = crate::wire::Load { backlog_ms, uplink_kb_per_s: 9999, ..Default::default() };
+        rig.world.overlays.on_load(PROPOSER, load);
+        let seeds_in = |rig: &mut Rig, ticks| {
+            let seeds = (0..ticks).map(|_| {
+                rig.tick_after(ms(25));
+                std::iter::from_fn(|| rig.next()).count()
+            });
+            seeds.sum::<usize>()
+        };
+        assert!(seeds_in(&mut rig, 8) >= 64);
+        for peer in (2..16).map(PeerId) {
+            rig.call(|it, cx, env| it.on_holding(cx, peer, block.id(), &set(0..128), env));
+        }
+        seeds_in(&mut rig, 80) > 0
+    };
+    assert_eq!([0, 900].map(gets_more_seeds), [true, false]);
+}

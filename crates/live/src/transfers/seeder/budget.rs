@@ -304,6 +304,7 @@ mod tests {
             max_uplink: PACE,
             mean_uplink: PACE,
             pace: PACE,
+            max_pace: PACE,
             slow_downlink,
         }
     }

@@ -344,6 +344,15 @@ impl Seeder {
         (!self.is_stopped && self.is_at_limit() && !self.has_enough()).then_some(self.last_seed_at)
     }
 
+    /// True if most monitors have the block, and each of the others has a backlog. More seeds would only lengthen that.
+    pub fn is_only_queued(&self, env: &Env) -> bool {
+        let (contacts, k) = (env.overlays.of(&self.epoch).contacts(), self.layout.k());
+        let sample = (0..self.lanes.len()).flat_map(|lane| contacts.sample(self.started_at, lane));
+        let mut live = sample.filter(|&peer| env.peers.links.is_live(peer));
+        self.monitors.most_hold(k)
+            && live.all(|peer| self.monitors.holds(peer, k) || contacts.claims_backlog(peer))
+    }
+
     /// How many more chunks most monitors need.
     pub fn undelivered_chunks(&self) -> u32 {
         let needed = if self.is_stopped { return 0 } else { self.limit.min(self.layout.k()) };

@@ -60,6 +60,11 @@ impl Monitors {
         self.reported.contains_key(&monitor)
     }
 
+    /// Whether a monitor says that it holds so many chunks.
+    pub fn holds(&self, monitor: PeerId, chunks: u32) -> bool {
+        self.reported.get(&monitor).is_some_and(|held| held.len() >= chunks)
+    }
+
     /// Whether most of the monitors hold so many chunks.
     pub fn most_hold(&self, chunks: u32) -> bool {
         2 * self.reported.values().filter(|held| held.len() >= chunks).count() as u32 > self.all

@@ -283,13 +283,15 @@ impl Transfer {
             || matches!(&self.state, State::Publishing(seeder) if seeder.at_limit_since().is_some())
     }
 
-    /// Seeds some more if those so far have not been enough, whatever the reason.
-    pub(super) fn raise_limit_if_overdue(&mut self, cx: &mut Cx) {
+    /// Seeds some more if those so far have not been enough, whatever the reason. A quota has been enough
+    /// if only slow disks or full downlinks hold the receipts back.
+    pub(super) fn raise_limit_if_overdue(&mut self, cx: &mut Cx, env: &Env) {
         let waited_until = self.queued_until.max(self.started_at + self.lag);
         if let (Some(limit), State::Publishing(seeder)) = (&mut self.limit, &mut self.state)
             && seeder
                 .at_limit_since()
                 .is_some_and(|since| cx.now - since.max(waited_until) > PATIENCE)
+            && !(limit.is_quota && self.label.is_block() && seeder.is_only_queued(env))
         {
             debug!(block = ?self.label.id(), "a limit is raised");
             limit.chunks += self.held.layout().k() / RAISE_PART;

@@ -110,6 +110,32 @@ impl Transfer {
         }
     }
 
+    /// Makes a block old that was missed in an outage. It is still live at lane-mates and providers, which would send
+    /// all of it ahead of every newer block. So each is stopped, whether or not it has begun.
+    pub fn retire_as_missed(&mut self, cx: &mut Cx, env: &Env) {
+        if let Some(live) = self.live.as_ref().filter(|_| !self.is_whole()) {
+            let (lanes, overlay) = (live.epoch.lanes(), env.overlays.of(&live.epoch));
+            let providers = (0..lanes.count()).filter_map(|lane| overlay.provider(lane));
+            let mates = lanes.members(live.my_lane).iter().copied();
+            self.unstopped = mates.chain(providers).map(|peer| peer.0).collect();
+        }
+        self.retire(cx);
+        for &peer in env.peers.links.linked() {
+            self.stop_if_missed(cx, peer);
+        }
+    }
+
+    pub(super) fn stop_if_missed(&mut self, cx: &mut Cx, peer: PeerId) {
+        if let (State::Fetching(fetcher), None) = (&mut self.state, &self.live)
+            && self.unstopped.remove(peer.0)
+            && !self.stopped.contains(peer.0)
+        {
+            // The Stop ends an open request too.
+            fetcher.on_link_down(peer);
+            cx.send(peer, Message::Stop(self.label.id()));
+        }
+    }
+
     fn is_seed(&self, peer: PeerId, piece: &Piece) -> bool {
         piece.hop == Hop::Seed && self.is_proposer(peer) && !self.is_whole()
     }

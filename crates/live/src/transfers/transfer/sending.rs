@@ -47,11 +47,9 @@ impl Transfer {
 
     /// True if a finished block is past its deadline, and sending it now would run into the next one. Where blocks
     /// are too long for the deadline, or slots are shorter, they overlap anyway.
-    /// Slots of twice the deadline leave pauses in which to catch up, and are left alone.
     pub fn is_in_the_way(&self, now: Time, env: &Env) -> bool {
         let (age, takes) = (self.age(now), time_at(self, pace(env)));
         age > DEADLINE
-            && env.peers.members.slot_duration() < 2 * DEADLINE
             && self.held.has_verdict()
             && self.label.is_block()
             && takes <= DEADLINE
@@ -61,6 +59,7 @@ impl Transfer {
     /// A lane-mate that comes late is copied the seeds, unless the block is in the way: copies go before all
     /// relays. The mate then asks for what it lacks.
     pub fn on_link_up(&mut self, cx: &mut Cx, peer: PeerId, env: &Env) {
+        self.stop_if_missed(cx, peer);
         let is_mate = |live: &Live| live.epoch.lanes().lane_of(peer) == Some(live.my_lane);
         if self.feeds.has_seeds()
             && self.live.as_ref().is_some_and(is_mate)
