@@ -48,6 +48,8 @@ impl Facts<'_> {
             self.plan.steps.iter().filter(|step| recent.contains(&step.at.as_secs_f64()));
         let has_odd_clients =
             steps.any(|step| matches!(step.action, Action::GiveUp | Action::Publish { .. }));
+        // After a long outage that takes longer, and shows in what nodes go on acknowledging.
+        let restoring = restoring || is_refilling(self, block);
         // A draining node hands its blocks over.
         let restoring =
             restoring || self.lives.iter().any(|life| life.drains(recent.start, recent.end));
@@ -66,6 +68,21 @@ impl Facts<'_> {
             _ => (egress, Attribution::Sound),
         })
     }
+}
+
+/// Whether a node that has been away acknowledged chunks of an old block during a block's window.
+fn is_refilling(facts: &Facts, block: usize) -> bool {
+    let window = &facts.publishes[block].window;
+    let mut old = facts.publishes.iter().filter(|it| it.start_s < window.start - RESTORE_S);
+    old.any(|publish| {
+        let said = publish.root.and_then(|root| facts.roots.get(&root));
+        said.into_iter().flat_map(|said| &said.dialogues).any(|(&node, dialogue)| {
+            dialogue.acks.iter().any(|(t_s, _)| window.contains(t_s))
+                && facts.lives[node]
+                    .during(publish.start_s, window.start)
+                    .any(|it| !can_keep_custody(it))
+        })
+    })
 }
 
 fn can_keep_custody(state: &Condition) -> bool {
