@@ -296,8 +296,10 @@ impl Holders {
         }
     }
 
-    /// Each slot has up to so many proposers, and repair must find as many blocks for it.
-    pub fn set_proposers(&mut self, proposers: usize) {
+    /// Each slot has up to so many proposers, and repair must find as many blocks for it. A client that was away
+    /// asks for as many, and each of its lookups has more questions, so those grow with the [`scale`](Cx::scale).
+    pub fn set_proposers(&mut self, proposers: usize, scale: usize) {
+        self.urgent_budget.set_rate(URGENT_QUESTIONS_PER_S * scale as f64);
         self.custody_budget.set_rate(CUSTODY_QUESTIONS_PER_S * proposers as f64);
     }
 

@@ -127,7 +127,7 @@ impl Live {
         links.set_keys(keys, members.scale());
         self.cx.scale = self.cx.scale.max(members.scale());
         self.announcements.set_proposers(members.max_proposers());
-        self.holders.set_proposers(members.max_proposers());
+        self.holders.set_proposers(members.max_proposers(), members.scale());
         let others = keys.saturating_sub(members.is_validator(&members.key()).into());
         capacity.set_others(&mut self.cx, others, links.linked());
     }
