@@ -10,6 +10,15 @@ use swell_types::{Answer, Event, PeerId, Slot, Time};
 use crate::disk::{DiskJob, DiskNews};
 use crate::keeper::SupplyError;
 
+/// What a client asks for the headers of.
+#[derive(Clone, Copy, Debug)]
+pub enum Subject {
+    /// A root's latest.
+    Root(Root),
+    /// All of one slot.
+    Slot(Slot),
+}
+
 /// Something that a client or the disk has done.
 #[derive(Clone, Debug)]
 pub enum Input {
@@ -21,6 +30,8 @@ pub enum Input {
     Close(Slot),
     /// A client waits until this node has read its peers' lists afresh.
     Check,
+    /// A client waits until lists since this time accept or rule out a header of this slot.
+    Dispute(Slot, Time),
     /// The chain hands over a block. [`Output::Supplied`] follows.
     Supply(Arc<Encoded>),
     /// Begin or cancel a drain.

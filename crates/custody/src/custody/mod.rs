@@ -19,7 +19,7 @@ use self::parts::Parts;
 use crate::cx::{Cx, Env};
 use crate::keeper::{Keeper, Proof};
 use crate::view::{Reach, View};
-use crate::{Input, Output, links};
+use crate::{Input, Output, Subject, links};
 
 /// A chain gives late validator sets one by one, each within this long of the last.
 const NEXT_SET_TIME: Duration = Duration::from_secs(1);
@@ -173,7 +173,7 @@ impl Custody {
         if is_superseded && (now < self.sets_settle_at || !view.is_sure_of_set(members)) {
             return Err(Absence::CatchingUp);
         }
-        if facts.header.is_none() && keeper.doubts_root(&self.env(now, members), root) {
+        if self.dispute(now, members, Subject::Root(root), Time::ZERO).is_some() {
             return Err(Absence::CatchingUp);
         }
         // A leap of the slot hides no header that is later than the current slot.
@@ -218,8 +218,26 @@ impl Custody {
 
     /// True if a past slot has a header that this node can neither accept nor rule out. An [`Input::Close`] may settle that.
     pub fn doubts_slot(&self, now: Time, members: &Membership, slot: Slot) -> bool {
-        let is_closed = self.is_closed(now, members, slot);
-        self.keeper().doubts_slot(&self.env(now, members), slot, is_closed)
+        let asked_at = if self.is_closed(now, members, slot) { now } else { Time::ZERO };
+        self.dispute(now, members, Subject::Slot(slot), asked_at).is_some()
+    }
+
+    /// The [`Input::Dispute`] that a question of this time must wait for, if any.
+    pub fn dispute(
+        &self,
+        now: Time,
+        members: &Membership,
+        subject: Subject,
+        asked_at: Time,
+    ) -> Option<Input> {
+        if matches!(subject, Subject::Slot(slot) if self.is_slot_expired(now, members, slot, false))
+        {
+            return None;
+        }
+        let is_closed = |slot| self.is_closed(now, members, slot);
+        let (slot, since) =
+            self.keeper().dispute(&self.env(now, members), subject, asked_at, is_closed)?;
+        Some(Input::Dispute(slot, since))
     }
 
     /// True if a question of this time must wait for an [`Input::Check`].

@@ -79,6 +79,7 @@ impl Parts {
             Input::Close(slot) => {
                 self.keeper.close(cx, slot, self.monitor.passed_at(cx.members, slot))
             }
+            Input::Dispute(slot, since) => self.keeper.on_dispute(cx, slot, since),
             Input::Check => self.keeper.check(cx),
             Input::Supply(block) => {
                 let askers = self.wanted.on_supplied(block.commitment().root());

@@ -11,7 +11,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use swell_codec::Root;
 use swell_types::quorum::{self, Weight};
 use swell_types::seam::Command;
 use swell_types::{Claim, ClaimKey, Dropped, Epoch, Header, IndexSet, PeerId, Slot};
@@ -20,13 +19,13 @@ use super::Keeper;
 use super::headers::claim_room;
 use super::repairing::Round;
 use super::supplies::weight;
-use crate::cx::{Cx, Env};
+use crate::cx::Cx;
 use crate::ledger::Entry;
 use crate::repair::{Candidate, Fate};
 use crate::view::MAX_LEAD_RETENTIONS;
 
 /// A block of an expired slot is not worth a fetch with less than this left.
-const LEAST_LEFT: Duration = Duration::from_secs(1);
+pub(super) const LEAST_LEFT: Duration = Duration::from_secs(1);
 
 /// How much the listers of a candidate can be trusted.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -101,6 +100,7 @@ impl Keeper {
         let has_slot = cx.members.has_slot(header.slot, &header.proposer);
         // Only an honest lister shows that the chain has been in a slot that this node has yet to reach.
         let is_accepted = support == Support::IncludesHonest
+            || self.ledger.get(root).is_some_and(|entry| entry.accepted(header.id()).is_some())
             || (!is_early
                 && has_slot.unwrap_or(
                     support == Support::ReliedOn || header.proposer == cx.members.key(),
@@ -111,7 +111,6 @@ impl Keeper {
         }
         let key = ClaimKey::Copied(header.slot, header.proposer);
         let copy = self.ledger.get(root).and_then(|entry| entry.lease(key));
-        let is_copied = copy.is_some_and(|it| it.claim.header().is_some() || !is_accepted);
         let was_deleted = self.ledger.tombstones.covers(root, header.slot);
         let is_over = is_expired && (left < LEAST_LEFT || was_deleted);
         let epoch = cx.members.schedule_of(header.slot);
@@ -124,12 +123,26 @@ impl Keeper {
                 epoch.find(&cx.members.key()).is_none()
                     && epoch.may_propose(header.slot, &header.proposer)
             });
+        let is_copied = copy.is_some_and(|it| {
+            (it.claim.header().is_some() || !is_accepted) && (is_for_others || !it.is_header_only)
+        });
         // A node that is behind reads the lists again when it has caught up, and can judge more of them then.
         let may_be_behind =
             cx.view.is_behind(cx.members) || (is_early && !cx.view.is_caught_up(cx.members));
-        if is_copied || is_over || may_be_behind || is_for_others {
+        if is_copied || is_over || may_be_behind || (is_for_others && !is_accepted) {
             self.candidates.set_fate(&header, Fate::Settled);
             return false;
+        }
+        if is_for_others {
+            // This node owes no chunk of the block, but it gives the header. Liars must not renew an expired one.
+            let is_kept = support > Support::TooLittle && !self.is_full(cx);
+            self.candidates.set_fate(&header, Fate::Settled);
+            if is_kept {
+                let claim = Claim::Copied { header, left_ms: left.as_millis() as u64, is_accepted };
+                self.ledger.claim_header(cx.now, header.commitment, claim);
+                self.review(cx, root);
+            }
+            return is_kept;
         }
         // A chain that replays has been further. A header beyond that would keep its block for ever.
         let reached = cx.view.poll.filter(|_| !cx.is_follower()).map_or(0, |poll| poll.reached);
@@ -172,45 +185,6 @@ impl Keeper {
             self.claim_copy(cx, header, left.as_millis() as u64, is_accepted);
         }
         has_room
-    }
-
-    /// True if a past slot may have a certified block that this node cannot list. `is_closed` says that peers'
-    /// lists have been read since the slot ended.
-    pub(crate) fn doubts_slot(&self, cx: &Env, slot: Slot, is_closed: bool) -> bool {
-        let mut candidates = self.candidates.iter().filter(|it| it.header.slot == slot);
-        candidates.any(|it| self.doubts(cx, it, is_closed))
-    }
-
-    /// True if a root may have a certified block whose header this node cannot give.
-    pub(crate) fn doubts_root(&self, cx: &Env, root: Root) -> bool {
-        let latest = self.candidates.latest(root).and_then(|header| self.candidates.get(&header));
-        latest.is_some_and(|it| self.doubts(cx, it, true))
-    }
-
-    /// A header whose turn this node was never told, or that is too old or too large, is in doubt until enough peers list it, or a quorum does not.
-    fn doubts(&self, cx: &Env, candidate: &Candidate, is_closed: bool) -> bool {
-        let (block, members) = (candidate.header.id(), cx.members);
-        let is_too_large =
-            candidate.header.commitment.layout().block_bytes() > cx.config.max_block_bytes;
-        let is_due = block.slot < *members.live_slots().start()
-            || (is_too_large && !candidate.vouchers.is_empty());
-        // A fast chain leaves a slot behind while its block is still owed.
-        let is_outrun = block.slot < members.oldest_slot()
-            && candidate.fate() != Fate::Settled
-            && cx.now + LEAST_LEFT <= candidate.owed_until;
-        let is_refused = is_too_large || (is_outrun && !candidate.vouchers.is_empty());
-        let is_unjudged = is_due
-            && members.schedule_of(block.slot).is_some()
-            && members.has_slot(block.slot, &block.proposer).is_none_or(|has| has && is_refused)
-            && self.ledger.retention.is_owed(cx.now, Some(block.slot), candidate.owed_until)
-            && self.ledger.get(block.root).and_then(|entry| entry.accepted(block)).is_none();
-        // A live slot is never closed, and its list claims no end. Lists that are newer than the doubt settle it.
-        let is_live = members.live_slots().contains(&block.slot);
-        let since = candidate.vouched_at.filter(|_| is_live).unwrap_or_default();
-        // One honest upstream is enough, and it may be the one that lists the header.
-        let is_denied =
-            || !cx.is_follower() && self.is_ruled_out(cx, block.slot, since, &candidate.vouchers);
-        is_unjudged && !((is_closed || is_live) && (candidate.vouchers.is_empty() || is_denied()))
     }
 
     /// Accepts the header of a copy that has rested on too few peers' word, if there is one.

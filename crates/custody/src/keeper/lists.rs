@@ -26,10 +26,8 @@ use crate::{links, pins};
 /// word would add honest stake to that word.
 const UNVOUCHED: u64 = 1 << 48;
 
-fn is_outside_a_set(cx: &Cx) -> bool {
-    let mut begun = cx.members.epochs().iter().filter(|it| it.first_slot() <= cx.frontier());
-    !cx.is_follower() && begun.any(|epoch| epoch.find(&cx.members.key()).is_none())
-}
+/// Added as well if the lister has no chunk of the block and expects none, so that a follower need not wait for it.
+const BARE: u64 = 2 * UNVOUCHED;
 
 impl Keeper {
     /// Sends the questions of the passes that are due.
@@ -72,10 +70,7 @@ impl Keeper {
         let (now, owner) = (cx.now, validator_key(cx, peer));
         let empty = Digests::default();
         let list = match topic {
-            // This node has no chunks from a set that it is not in, but it fetches those blocks for a follower.
-            Topic::Blocks if links::is_follower(peer) && is_outside_a_set(cx) => {
-                self.ledger.list(Blocks::Known)
-            }
+            Topic::Blocks if links::is_follower(peer) => self.ledger.list(Blocks::Signed),
             Topic::Blocks => self.ledger.list(Blocks::Served),
             Topic::Pins => owner.and_then(|owner| self.records.list(owner)).unwrap_or(&empty),
         };
@@ -111,11 +106,20 @@ impl Keeper {
         (0..count).map(page).collect()
     }
 
-    /// A block's header, and the milliseconds for which it is still owed, with any [`UNVOUCHED`].
+    /// A block's header, and the milliseconds for which it is still owed, with any [`UNVOUCHED`] and [`BARE`].
     pub(super) fn item(&self, cx: &Cx, block: BlockId) -> Option<(Header, u64)> {
         let entry = self.ledger.get(block.root)?;
         let vouches = entry.leases_of(block).any(|it| it.claim.header().is_some());
-        let mark = if vouches { 0 } else { UNVOUCHED };
+        // This node has no chunks from a set that it is not in, but it fetches those blocks for a follower.
+        let is_bare = self.servable(block.root).is_empty()
+            && !entry.may_be_whole()
+            && !self.jobs.is_expected(block.root)
+            && (cx.is_follower()
+                || cx
+                    .members
+                    .epoch_of(block.slot)
+                    .is_none_or(|it| it.find(&cx.members.key()).is_some()));
+        let mark = u64::from(!vouches) * UNVOUCHED + u64::from(is_bare) * BARE;
         let lease = entry.leases_of(block).max_by_key(|it| it.owed_until)?;
         Some((*lease.claim.signed()?, lease.term(cx.now).left_ms.min(UNVOUCHED - 1) + mark))
     }
@@ -180,14 +184,15 @@ impl Keeper {
         let set_from = sets.iter().copied().filter(|&it| it <= header.slot).max().unwrap_or(0);
         let root = header.commitment.root();
         // A list that has come through a relay names no peer to fetch from.
+        let marks = if left_ms < 2 * BARE { left_ms & (BARE | UNVOUCHED) } else { 0 };
+        let (vouches, is_bare, left_ms) =
+            (marks & UNVOUCHED == 0, marks & BARE > 0, left_ms - marks);
         let mut holder = Some(peer).filter(|&peer| cx.link(peer).is_some());
         if !self.is_accepted(&header) {
             let known = self.candidates.get(&header).map(|candidate| candidate.header);
             let Some(checked) = known.or_else(|| Checked::header(header, &cx.config.chain)) else {
                 return cx.command(Command::Ban(peer, Offence::BadHeader));
             };
-            let vouches = left_ms / UNVOUCHED != 1;
-            let left_ms = if vouches { left_ms } else { left_ms - UNVOUCHED };
             let left = Duration::from_millis(left_ms).min(self.ledger.retention.promised());
             self.candidates.add(
                 cx.now,
@@ -217,7 +222,7 @@ impl Keeper {
             entry.is_verdict_due = true;
             self.review(cx, root);
         }
-        if let Some(holder) = holder {
+        if let Some(holder) = holder.filter(|_| !is_bare) {
             self.jobs.on_listed(cx.now, root, holder, is_awaited);
         }
         if is_awaited && validator_key(cx, peer) == Some(header.proposer) {

@@ -5,6 +5,7 @@
 //! the lists of a quorum and of its keepers, and is not ready until it has what they showed. Readiness may stop
 //! waiting for a further peer or for a block, but the loop goes on asking. A follower's round reads its upstreams' lists.
 
+mod disputes;
 mod doubts;
 mod knowledge;
 mod reading;
@@ -345,6 +346,7 @@ impl Keeper {
             self.compare_routinely(cx);
         }
         self.tick_doubts(cx);
+        self.dispute_for_followers(cx);
         self.run_check(cx);
         self.widen_check(cx);
         self.run_jobs(cx, elapsed.min(PAUSE));

@@ -49,6 +49,8 @@ pub struct Lease {
     pub kept_until: Time,
     /// True if the claim's slot is a lie, so that only its running time keeps it.
     pub(super) is_far: bool,
+    /// True if the block is another set's, and the claim only keeps its header.
+    pub is_header_only: bool,
     /// When the ledger next looks at the claim, once its slot has expired.
     pub(super) due_at: Option<Time>,
 }
@@ -75,6 +77,7 @@ impl Lease {
             owed_until: now + owed.saturating_sub(age),
             kept_until: now + retention.kept().max(owed + retention.margin()).saturating_sub(age),
             is_far: false,
+            is_header_only: false,
             due_at: None,
         }
     }
@@ -85,6 +88,7 @@ impl Lease {
         self.claim.raise_to(self.floor);
         self.extra_slots = self.extra_slots.max(replaced.extra_slots);
         self.is_timed |= replaced.is_timed;
+        self.is_header_only &= replaced.is_header_only;
         self.is_prolonged |= replaced.is_prolonged;
         self.owed_until = self.owed_until.max(replaced.owed_until);
         self.kept_until = self.kept_until.max(replaced.kept_until);
@@ -187,7 +191,7 @@ pub struct Entry {
     /// They are boxed, since a map's smallest node has room for eleven.
     pub(super) leases: BTreeMap<ClaimKey, Box<Lease>>,
     /// Whether the root belongs in each list of [`Blocks`](super::Blocks), and its slot in the list of pins.
-    pub(super) is_listed: [bool; 2],
+    pub(super) is_listed: [bool; 3],
     pub(super) pin_slot: Option<Slot>,
     /// The claims that are not synced.
     pub(super) unsaved: BTreeSet<ClaimKey>,
@@ -215,7 +219,7 @@ impl Entry {
         Self {
             commitment,
             leases: BTreeMap::new(),
-            is_listed: [false, true],
+            is_listed: [false, true, true],
             pin_slot: None,
             unsaved: BTreeSet::new(),
             held: IndexSet::EMPTY,
@@ -358,7 +362,9 @@ impl Entry {
 
     /// True if k chunks are owed, and not only a lane.
     pub fn is_owed_whole(&self) -> bool {
-        let is_whole = |lease: &Lease| !matches!(lease.claim, Claim::Published { .. });
+        let is_whole = |lease: &Lease| {
+            !lease.is_header_only && !matches!(lease.claim, Claim::Published { .. })
+        };
         self.is_valid.is_some() || self.latest().any(is_whole)
     }
 

@@ -11,21 +11,23 @@ pub enum Blocks {
     Served,
     /// The blocks that are owed under an accepted header, but for those whose holders this node wants to hear of again.
     Known,
+    /// All the blocks that are owed under any signed header. A follower has no other way to hear of them.
+    Signed,
 }
 
 impl Blocks {
-    const ALL: [Self; 2] = [Self::Served, Self::Known];
+    const ALL: [Self; 3] = [Self::Served, Self::Known, Self::Signed];
 
     /// The header under which a claim is in this list. A copy is served even if its header is not accepted, since it
     /// may be the last. That header is not known, so that the node goes on hearing who vouches for it.
     fn header(self, claim: &Claim) -> Option<&Header> {
-        if self == Self::Served { claim.signed() } else { claim.header() }
+        if self == Self::Known { claim.header() } else { claim.signed() }
     }
 }
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Lists {
-    blocks: [Digests; 2],
+    blocks: [Digests; 3],
     pins: Digests,
 }
 

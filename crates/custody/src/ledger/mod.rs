@@ -163,6 +163,12 @@ impl Ledger {
         self.insert(commitment, lease);
     }
 
+    /// Adds a claim for the sake of its header. It makes no chunk owed.
+    pub fn claim_header(&mut self, now: Time, commitment: Commitment, claim: Claim) {
+        let lease = Lease::new(now, claim, Duration::ZERO, &self.retention);
+        self.insert(commitment, Lease { is_header_only: true, ..lease });
+    }
+
     /// Every change of a claim comes through here, and none shortens its term.
     fn insert(&mut self, commitment: Commitment, mut lease: Lease) {
         let (root, key) = (commitment.root(), lease.claim.key());

@@ -34,8 +34,10 @@ pub struct Candidate {
     pub listers: IndexSet,
     /// Those of them that have accepted the header.
     pub vouchers: IndexSet,
-    /// When the first of those was heard.
-    pub vouched_at: Option<Time>,
+    /// When the first of those was heard, or else when the header came.
+    pub seen_at: Time,
+    /// True if a quorum has lacked it since the last new lister.
+    pub is_ruled_out: bool,
     /// The latest end that a lister has given for its promise.
     pub owed_until: Time,
     /// The latest slot at which a lister's validator set for this header begins.
@@ -65,10 +67,6 @@ enum Source {
 }
 
 impl Candidate {
-    pub fn fate(&self) -> Fate {
-        self.fate
-    }
-
     pub fn vouchers(&self) -> impl Iterator<Item = PeerId> {
         self.vouchers.iter().map(PeerId)
     }
@@ -103,9 +101,17 @@ impl Candidates {
 
     /// The root's header with the latest slot.
     pub fn latest(&self, root: Root) -> Option<Header> {
-        let (_, last) =
-            self.all.range(..=(root, Slot::MAX, PublicKey([u8::MAX; 32]))).next_back()?;
-        Some(*last.header).filter(|header| header.commitment.root() == root)
+        self.of(root).next().map(|candidate| *candidate.header)
+    }
+
+    /// Those of one root, the latest first.
+    pub fn of(&self, root: Root) -> impl Iterator<Item = &Candidate> {
+        let keys = (root, 0, PublicKey([0; 32]))..=(root, Slot::MAX, PublicKey([u8::MAX; 32]));
+        self.all.range(keys).rev().map(|(_, candidate)| candidate)
+    }
+
+    pub fn rule_out(&mut self, header: &Header) {
+        self.all.entry(key(header)).and_modify(|candidate| candidate.is_ruled_out = true);
     }
 
     pub fn with(&self, fate: Fate) -> impl Iterator<Item = &Candidate> {
@@ -159,7 +165,8 @@ impl Candidates {
                 header,
                 listers,
                 vouchers: IndexSet::EMPTY,
-                vouched_at: None,
+                seen_at: now,
+                is_ruled_out: false,
                 owed_until: now,
                 set_from: 0,
                 mentioned_at: now,
@@ -169,10 +176,12 @@ impl Candidates {
             self.all.insert(key(&header), new);
         }
         if let Some((candidate, lister)) = self.all.get_mut(&key(&header)).zip(lister) {
-            candidate.listers.insert(lister.peer.0);
-            if lister.vouches {
-                candidate.vouchers.insert(lister.peer.0);
-                candidate.vouched_at.get_or_insert(now);
+            candidate.is_ruled_out &= !candidate.listers.insert(lister.peer.0);
+            if lister.vouches
+                && candidate.vouchers.insert(lister.peer.0)
+                && candidate.vouchers.len() == 1
+            {
+                candidate.seen_at = now;
             }
             candidate.owed_until = candidate.owed_until.max(lister.until);
             candidate.set_from = candidate.set_from.max(lister.set_from);

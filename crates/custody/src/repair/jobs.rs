@@ -437,6 +437,18 @@ impl Jobs {
         self.all.with(Wait::Awaited).chain(self.unsynced.iter().copied())
     }
 
+    /// True if a peer has listed this root, and repair has not given it up.
+    pub fn is_expected(&self, root: Root) -> bool {
+        self.all
+            .get(root)
+            .is_some_and(|job| !job.listers.is_empty() && job.wait != Wait::Unobtainable)
+    }
+
+    /// The latest headers of the roots that are [expected](Self::is_expected).
+    pub fn expected(&self) -> impl Iterator<Item = swell_types::Header> {
+        self.all.iter().filter(|it| self.is_expected(it.0)).filter_map(|(_, job)| job.need.header)
+    }
+
     pub fn unobtainable(&self) -> impl Iterator<Item = Root> {
         self.all.with(Wait::Unobtainable).chain(self.untaken.iter().copied())
     }

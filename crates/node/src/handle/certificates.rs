@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use swell_codec::Root;
+use swell_protocol::custody::Subject;
 use swell_protocol::{
     AnyCertificate, BadCertificate, BlockId, ChainId, Epoch, IndexSet, PublicKey, Slot, Threshold,
     live,
@@ -107,6 +108,13 @@ impl Node {
         timeout: Duration,
     ) -> Result<AnyCertificate, Error> {
         let deadline = Instant::now() + timeout.min(MAX_TIMEOUT);
+        while wanted.1.is_none()
+            && let Err(error) = self.await_lists(Subject::Root(wanted.0)).await
+        {
+            if !error.is_transient() || Instant::now() >= deadline {
+                return Err(error);
+            }
+        }
         loop {
             let failure = match self.ask(move |driver| seek(driver, wanted, threshold)).await? {
                 Ok(answer) => {

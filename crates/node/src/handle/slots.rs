@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use swell_codec::Root;
-use swell_protocol::{BlockState, BlockStatus, PublicKey, Slot};
+use swell_protocol::custody::Subject;
+use swell_protocol::{BlockState, BlockStatus, PublicKey, Slot, Time};
 use tokio::time::{Instant, sleep};
 
 use super::Node;
@@ -54,16 +55,17 @@ impl Node {
     ///
     /// While the node may have missed a header that its peers have, it gives a [transient](Error::is_transient) error.
     pub async fn slot_blocks(&self, slot: Slot) -> Result<Option<SlotBlocks>, Error> {
-        self.ask_about_headers(move |driver| list(driver, slot)).await
+        self.ask_about_headers(Subject::Slot(slot), move |driver| list(driver, slot)).await
     }
 
     /// After a stall or a leap of its slot, a node reads its peers' lists again. That takes a round trip, so the call waits for it.
     pub(super) async fn ask_about_headers<T: Send + 'static>(
         &self,
+        subject: Subject,
         question: impl Fn(&mut Driver) -> Result<T, Error> + Copy + Send + 'static,
     ) -> Result<T, Error> {
         let deadline = Instant::now() + CHECK_PATIENCE;
-        self.await_lists().await?;
+        self.await_lists(subject).await?;
         loop {
             match self.ask(move |driver| (question(driver), driver.swarm().has_quorum())).await? {
                 (Err(Error::CatchingUp), true) if Instant::now() < deadline => {
@@ -75,9 +77,20 @@ impl Node {
     }
 
     /// Outside the validator set a node hears of blocks only from its peers' lists, so it reads them before it answers.
-    pub(super) async fn await_lists(&self) -> Result<(), Error> {
-        let (deadline, mut asked_at) = (Instant::now() + LISTS_PATIENCE, None);
-        while let Some(at) = self.ask(move |driver| driver.await_lists(asked_at)).await? {
+    /// So does a node that has seen a header which it can neither accept nor rule out.
+    pub(super) async fn await_lists(&self, subject: Subject) -> Result<(), Error> {
+        self.wait_while(LISTS_PATIENCE, Driver::await_lists).await?;
+        self.wait_while(CHECK_PATIENCE, move |driver, at| dispute(driver, subject, at)).await
+    }
+
+    /// Repeats a step for as long as it gives the question's time, which the next step gets back.
+    async fn wait_while(
+        &self,
+        patience: Duration,
+        step: impl Fn(&mut Driver, Option<Time>) -> Option<Time> + Copy + Send + 'static,
+    ) -> Result<(), Error> {
+        let (deadline, mut asked_at) = (Instant::now() + patience, None);
+        while let Some(at) = self.ask(move |driver| step(driver, asked_at)).await? {
             if Instant::now() >= deadline {
                 return Err(Error::CatchingUp);
             }
@@ -88,9 +101,16 @@ impl Node {
     }
 }
 
+fn dispute(driver: &mut Driver, subject: Subject, asked_at: Option<Time>) -> Option<Time> {
+    let asked_at = asked_at.unwrap_or(driver.swarm().now());
+    let input = driver.swarm().dispute(subject, asked_at)?;
+    driver.handle(input);
+    Some(asked_at)
+}
+
 fn list(driver: &mut Driver, slot: Slot) -> Result<Option<SlotBlocks>, Error> {
-    if driver.swarm().doubts_slot(slot) && !driver.swarm().is_slot_expired(slot, false) {
-        driver.handle(swell_protocol::custody::Input::Close(slot));
+    // The lists that this call has waited for may have brought another header.
+    if dispute(driver, Subject::Slot(slot), Some(Time::ZERO)).is_some() {
         return Err(Error::CatchingUp);
     }
     let is_current = driver.knows_headers(slot);

@@ -322,6 +322,15 @@ impl Swarm {
         self.custody.doubts_slot(self.now, self.members(), slot)
     }
 
+    /// The input that settles a header which a question of this time must wait for, if there is one.
+    pub fn dispute(
+        &self,
+        subject: swell_custody::Subject,
+        asked_at: Time,
+    ) -> Option<swell_custody::Input> {
+        self.custody.dispute(self.now, self.members(), subject, asked_at)
+    }
+
     /// True if this node hears of blocks only from lists, and has read none since this time.
     pub fn needs_check(&self, asked_at: Time) -> bool {
         self.custody.needs_check(self.now, self.members(), asked_at)

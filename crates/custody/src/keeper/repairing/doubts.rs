@@ -85,6 +85,7 @@ impl Doubts {
         if open.len() > MAX_DOUBTS {
             let oldest = open.remove(0);
             open[0].slots = open[0].slots.join(oldest.slots);
+            open[0].since = open[0].since.max(oldest.since);
             open[0].arose_in = open[0].arose_in.max(oldest.arose_in);
         }
     }
@@ -93,6 +94,11 @@ impl Doubts {
     pub fn on_gap(&mut self, now: Time, from: Slot) {
         self.add(Proof::Latest, Doubt::new(Slots::onwards(from), now));
         self.add(Proof::Denial, Doubt::new(Slots::onwards(from.min(self.marks[0])), now));
+    }
+
+    /// A follower's check has ended. It shares the doubts of recent slots that all those lists have named.
+    pub fn on_upstreams_read(&mut self, since: Time) {
+        self.add(Proof::Denial, Doubt::new(Slots::onwards(self.marks[0]), since));
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Doubt> {

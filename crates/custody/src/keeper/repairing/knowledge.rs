@@ -18,7 +18,7 @@ use super::doubts::{Doubts, Proof, closing_slot, sets};
 use super::{DIAL_PATIENCE_AFTER_LOSS, LIST_PATIENCE, PAUSE, Repairing, Round};
 use crate::cx::{Cx, Env, LINGER};
 use crate::keeper::Keeper;
-use crate::links;
+use crate::{Subject, links};
 
 /// After this long without a tick, the node has yet to read what its peers have sent meanwhile.
 const STALL: Duration = Duration::from_secs(1);
@@ -97,6 +97,11 @@ impl Knowledge {
     /// True if a check has ended since the last outage. Readiness needs no more, or a chain that keeps leaping would withhold it.
     pub fn has_checked(&self) -> bool {
         self.ended.is_some()
+    }
+
+    /// When the last check that has ended was begun.
+    pub fn checked_at(&self) -> Option<Time> {
+        self.ended.map(|check| check.since)
     }
 
     fn has_checked_since(&self, at: Time) -> bool {
@@ -233,14 +238,18 @@ impl Keeper {
     pub(crate) fn close(&mut self, cx: &mut Cx, slot: Slot, passed_at: Option<Time>) {
         let may_close = slot < first_open(cx) || passed_at.is_some();
         let is_closed = self.is_closed(cx, slot, passed_at);
-        if self.doubts_slot(cx, slot, is_closed) {
-            self.repairing.reading.dispute(cx.now, slot);
-        } else if is_closed || !may_close {
-            return;
+        let asked_at = if is_closed { cx.now } else { Time::ZERO };
+        if let Some((slot, since)) = self.dispute(cx, Subject::Slot(slot), asked_at, |_| is_closed)
+        {
+            self.on_dispute(cx, slot, since);
         }
         if may_close && !is_closed {
-            self.repairing.knowledge.begin_check(cx);
+            self.check(cx);
         }
+    }
+
+    pub(crate) fn on_dispute(&mut self, cx: &mut Cx, slot: Slot, since: Time) {
+        self.repairing.reading.dispute(cx.now, slot, since);
         self.run_check(cx);
     }
 
@@ -276,7 +285,11 @@ impl Keeper {
             }
             self.repairing.knowledge.followers.remove(&peer);
         }
-        match self.coverage(cx, is_for_follower) {
+        let mut coverage = self.coverage(cx, is_for_follower);
+        if is_for_follower {
+            coverage.unproven = coverage.unproven.join(self.dispute_for_followers(cx));
+        }
+        match coverage {
             Coverage::FULL => Sequel::End,
             coverage => Sequel::Limited { coverage },
         }
@@ -294,6 +307,10 @@ impl Keeper {
             // A validator is shown only the blocks of which this node has chunks.
             let foreign = sets(cx).filter(|(set, _)| set.find(&members.key()).is_none());
             unproven = foreign.fold(unproven, |all, (_, slots)| all.join(slots));
+            let unfetched = self.jobs.expected().filter(|it| {
+                it.slot < *members.live_slots().start() && self.servable(it.id().root).is_empty()
+            });
+            unproven = unfetched.fold(unproven, |all, it| all.join(Slots::only(it.slot)));
             if members.is_outside() {
                 unheard = unheard.join(Slots::onwards(members.current_epoch().first_slot()));
             }
@@ -351,6 +368,9 @@ impl Keeper {
             match state.knowledge.running {
                 Some(check) if state.has_lists(cx, check.since) => {
                     (state.knowledge.running, state.knowledge.ended) = (None, Some(check));
+                    if cx.is_follower() {
+                        state.knowledge.doubts.on_upstreams_read(check.since);
+                    }
                 }
                 _ => break,
             }

@@ -11,7 +11,7 @@ use swell_types::wire::repair::{Coverage, Slots};
 use swell_types::{PeerId, Slot, Time, quorum};
 
 use super::doubts::{Doubt, has_few_links, sets};
-use super::{COMPARE_EVERY, DIALS_PER_TICK, LIST_PATIENCE, Repairing};
+use super::{COMPARE_EVERY, DIALS_PER_TICK, FIRST_SAMPLE, LIST_PATIENCE, Repairing};
 use crate::cx::{Cx, LINGER};
 use crate::keeper::Keeper;
 
@@ -27,14 +27,16 @@ pub struct Reading {
     since: Option<Time>,
     /// The slots that clients have lately asked about, and that have a header which too few peers list.
     disputed: Option<Doubt>,
+    disputed_at: Time,
     dialled: BTreeMap<PeerId, Time>,
     /// No further validator of a large set is tried before this time, since all nodes may have the same doubt.
     resume_at: Time,
 }
 
 impl Reading {
-    pub fn dispute(&mut self, now: Time, slot: Slot) {
-        let doubt = self.disputed.get_or_insert(Doubt::new(Slots::NONE, now));
+    pub fn dispute(&mut self, now: Time, slot: Slot, since: Time) {
+        let doubt = self.disputed.get_or_insert(Doubt::new(Slots::NONE, since));
+        (doubt.since, self.disputed_at) = (doubt.since.max(since), now);
         doubt.slots = doubt.slots.join(Slots::only(slot));
     }
 }
@@ -43,7 +45,7 @@ impl Keeper {
     pub(super) fn read_for_doubts(&mut self, cx: &mut Cx) {
         let (now, unwatched) = (cx.now, self.unwatched(cx));
         let Repairing { knowledge, reading, blocks, .. } = &mut self.repairing;
-        reading.disputed.take_if(|it| now - it.since >= LIST_PATIENCE);
+        reading.disputed.take_if(|_| now - reading.disputed_at >= LIST_PATIENCE);
         let doubts =
             Vec::from_iter(knowledge.doubts.iter().chain(unwatched).chain(reading.disputed));
         let Some(since) = doubts.iter().map(|doubt| doubt.since).max() else {
@@ -62,14 +64,16 @@ impl Keeper {
             !blocks.is_running(peer) && blocks.completed().get(&peer).is_none_or(is_stale)
         };
         let mut due = Vec::from_iter(cx.live_peers().filter(is_due));
-        if now - *reading.since.get_or_insert(now) >= LINKS_PATIENCE || has_few_links(cx) {
+        let is_overdue =
+            now - *reading.since.get_or_insert(now) >= LINKS_PATIENCE && !cx.is_follower();
+        let is_stranger = |&peer: &PeerId| {
+            let is_rested = reading.dialled.get(&peer).is_none_or(|&at| now - at >= DIAL_AGAIN);
+            Some(peer) != cx.members.me() && !cx.is_live(peer) && is_rested && is_due(&peer)
+        };
+        if is_overdue || has_few_links(cx) {
             for (set, _) in sets(cx).filter(|it| doubts.iter().any(|doubt| doubt.slots.meets(it.1)))
             {
-                let others = quorum::validators(set).filter(|&peer| {
-                    let is_rested =
-                        reading.dialled.get(&peer).is_none_or(|&at| now - at >= DIAL_AGAIN);
-                    Some(peer) != cx.members.me() && !cx.is_live(peer) && is_rested && is_due(&peer)
-                });
+                let others = quorum::validators(set).filter(is_stranger);
                 if !quorum::is_large(set) {
                     due.extend(others);
                 } else if now >= reading.resume_at {
@@ -80,6 +84,12 @@ impl Keeper {
                     reading.resume_at = now + COMPARE_EVERY;
                 }
             }
+        }
+        if reading.disputed.is_some() && now - reading.disputed_at < LINKS_PATIENCE && is_overdue {
+            // In a large set, only the sample can vouch for a header.
+            let sample = cx.quorum.candidates().iter().take(3 * FIRST_SAMPLE).copied();
+            let sample = sample.filter(|it| quorum::is_large(cx.quorum.epoch()) && is_stranger(it));
+            due.extend(sample);
         }
         let just_dialled = reading.dialled.values().filter(|&&at| now - at < LINKS_PATIENCE / 2);
         let mut dials =
