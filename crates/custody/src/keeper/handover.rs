@@ -67,10 +67,14 @@ pub(super) struct Handover {
 
 /// True if the set in force may be one that this node was not given.
 pub(super) fn may_lack_set(cx: &Cx) -> bool {
-    cx.view.rosters.outvoted
-        || !cx.members.has_set(cx.frontier())
-        || cx.members.is_in_unknown_set(cx.frontier())
-        || cx.view.unknown_set_from.is_some_and(|first| first <= cx.frontier())
+    cx.view.rosters.outvoted || lacks_set_of(cx, cx.frontier())
+}
+
+/// True if this node has no set for a slot, or peers have a later one for it.
+pub(super) fn lacks_set_of(cx: &Cx, slot: Slot) -> bool {
+    !cx.members.has_set(slot)
+        || cx.members.is_in_unknown_set(slot)
+        || cx.view.unknown_set_from.is_some_and(|first| first <= slot)
 }
 
 /// The fingerprint of the set in force, if this node is sure of it. Each confirmer vouches for its own set, so only a

@@ -8,10 +8,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
+use swell_codec::Root;
 use swell_types::seam::Command;
 use swell_types::wire::List;
 use swell_types::wire::repair::{Body, Letter, Repair};
-use swell_types::{Dropped, PeerId, Signature, Time};
+use swell_types::{Dropped, PeerId, Signature, Term, Time};
 
 use super::{Keeper, validator_key};
 use crate::cx::{Cx, LINGER, PRICE_PER_TICK};
@@ -70,17 +71,15 @@ impl Letters {
     }
 
     /// Confirms blocks to a drainer that has no link.
-    pub fn confirm(
-        &self,
-        cx: &mut Cx,
-        drainer: PeerId,
-        blocks: Vec<(swell_codec::Root, swell_types::Term)>,
-    ) {
+    pub fn confirm(&self, cx: &mut Cx, drainer: PeerId, blocks: Vec<(Root, Term)>) {
         let process = blake3::derive_key("swell 1 life", &cx.config.seed);
         let life = u64::from_le_bytes(*process.first_chunk().expect("32 bytes")) ^ self.losses;
+        self.answer(cx, drainer, Body::Confirm { life, blocks: List(blocks) });
+    }
+
+    pub fn answer(&self, cx: &mut Cx, drainer: PeerId, body: Body) {
         if let Some(&Route { relay, nonce, stamp, .. }) = self.drainers.get(&drainer)
-            && let Some(letter) =
-                signed(cx, drainer, nonce, stamp, Body::Confirm { life, blocks: List(blocks) })
+            && let Some(letter) = signed(cx, drainer, nonce, stamp, body)
         {
             cx.answer(relay, letter);
         }
@@ -179,6 +178,8 @@ impl Keeper {
                 self.count_confirmations(cx, sender, &blocks.0);
             }
             Body::Confirm { .. } => {}
+            Body::Challenge { root, chunks } => self.on_challenge(cx, sender, *root, chunks),
+            Body::Shown { root, digest } => self.on_shown(cx, sender, *root, *digest),
         }
     }
 

@@ -21,10 +21,12 @@
 //! | `recording` | the records of other validators' pins |
 //! | `handover` | this node's drain |
 //! | `takeover` | the blocks that a draining peer offers |
+//! | `challenges` | whether a drainer has a block that it keeps offering |
 //! | `letters` | a drain between validators that cannot link |
 //! | `spares` | the blocks of a process on standby |
 //! | `queries` | what others may ask |
 
+mod challenges;
 mod dating;
 mod downtime;
 mod expiry;
@@ -227,6 +229,8 @@ impl Keeper {
                 }
             }
             Repair::Relayed { letter, signature } => self.on_letter(cx, peer, letter, *signature),
+            Repair::Challenge { root, chunks } => self.on_challenge(cx, peer, *root, chunks),
+            Repair::Shown { root, digest } => self.on_shown(cx, peer, *root, *digest),
             Repair::Check { root } => self.on_check(cx, peer, *root),
             Repair::Holds { root, seen_in } => self.on_holds(cx, peer, *root, *seen_in),
             Repair::Offer { nonce, blocks } => self.on_offer(cx, peer, *nonce, &blocks.0),

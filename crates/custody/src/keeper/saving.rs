@@ -42,6 +42,10 @@ pub(super) enum Reader {
     Drainer,
     /// A peer of this process, which is on standby.
     Relay(PeerId),
+    /// This node, which is about to challenge that drainer.
+    Challenger(PeerId),
+    /// This node, which drains, and has been challenged by that peer.
+    Challenged(PeerId),
 }
 
 #[derive(Clone, Debug, Default)]
@@ -65,6 +69,10 @@ impl Saving {
     pub fn new(config: &Config) -> Self {
         let room = config.max_block_bytes.saturating_mul(BLOCKS_SAVING).max(MIN_SAVING_BYTES);
         Self { buffer: Buffer::new(2 * room), writes: Writes::new(room), ..Self::default() }
+    }
+
+    pub fn is_reading(&self, root: Root, is_for: impl Fn(&Reader) -> bool) -> bool {
+        self.reads.get(&root).is_some_and(|reads| reads.iter().any(|read| is_for(&read.1)))
     }
 
     /// The root's verdict, if its block is in the buffer and is not withheld.
@@ -428,6 +436,12 @@ impl Keeper {
             Reader::Drainer => {
                 let is_sound = result.is_ok_and(|it| it.chunks.len() == asked.len() as usize);
                 self.on_offered_read(cx, root, is_sound);
+            }
+            Reader::Challenger(peer) => {
+                self.on_question_read(cx, peer, root, &result.unwrap_or_default())
+            }
+            Reader::Challenged(peer) => {
+                self.on_answer_read(cx, peer, root, &result.unwrap_or_default())
             }
             Reader::Relay(peer) => self.on_wanted_read(cx, peer, &result.unwrap_or_default()),
         }

@@ -8,6 +8,7 @@ use swell_codec::{Commitment, Root, Verdict};
 use swell_types::seam::Command;
 use swell_types::{Claim, ClaimKey, FollowerId, PeerId, PinRecord, PublicKey, Slot, Term, Timing};
 
+use super::handover::lacks_set_of;
 use super::repairing::Round;
 use super::{Keeper, validator_key};
 use crate::Output;
@@ -42,6 +43,8 @@ pub enum SupplyError {
     Standby,
     /// This node has left the validator set, so validators could not fetch the block for a whole retention.
     LeftSet,
+    /// This node lacks the validator set of its slot, which may have left it out.
+    LacksSet,
 }
 
 /// True if validators will admit this node for as long as a block of `slot` is retained, so that they can fetch it.
@@ -59,6 +62,18 @@ pub(super) fn is_admitted_for(cx: &Cx, slot: Slot) -> bool {
 fn has_left(cx: &Cx) -> bool {
     let was_validator = cx.members.me().is_some() || cx.config.last_recorded.is_some();
     !cx.is_follower() && was_validator && !is_admitted_for(cx, cx.frontier())
+}
+
+/// True if this validator would have left by now, were it not in a set that it lacks. That goes by its own slot, since a
+/// chain that lags may have to supply blocks before it comes to the next set.
+fn may_have_left(cx: &Cx) -> bool {
+    let (members, calendar) = (cx.members, cx.members.calendar());
+    let slots =
+        [members.slot(), calendar.before(members.slot(), calendar.kept() - calendar.retained())];
+    !cx.is_follower()
+        && members.me().is_some()
+        && slots.into_iter().all(|slot| lacks_set_of(cx, slot))
+        && members.epoch_of(members.slot()).is_some()
 }
 
 fn supplied_room(cx: &Cx) -> u64 {
@@ -92,6 +107,8 @@ impl Keeper {
             self.refuse_supply(cx, supply, SupplyError::Draining);
         } else if has_left(cx) && supply.askers.is_empty() {
             self.refuse_supply(cx, supply, SupplyError::LeftSet);
+        } else if may_have_left(cx) && supply.askers.is_empty() {
+            self.refuse_supply(cx, supply, SupplyError::LacksSet);
         } else if is_new && !self.has_room(cx, &supply.askers) {
             self.refuse_supply(cx, supply, SupplyError::NoRoom);
         } else {
@@ -238,6 +255,7 @@ impl Keeper {
         }
         if entry.is_none() {
             self.on_trust.remove(root);
+            self.takeovers.forget(root);
         }
     }
 

@@ -12,6 +12,7 @@ use swell_types::wire::List;
 use swell_types::wire::repair::{ROOTS_PER_MESSAGE, Repair, confirmation};
 use swell_types::{Claim, ClaimKey, PeerId, PublicKey, Term, Time};
 
+use super::challenges::Challenge;
 use super::handover::{last_slot_kept, may_lack_set};
 use super::saving::{AfterLook, Reader};
 use super::supplies::{is_admitted_for, least_weight, weight};
@@ -51,6 +52,7 @@ struct Drainer {
     pending: BTreeSet<Root>,
     /// The roots of which the disk has lost something, until the peer has been told.
     lost: BTreeSet<Root>,
+    challenges: BTreeMap<Root, Challenge>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -65,6 +67,15 @@ pub(super) struct Takeovers {
 impl Takeovers {
     pub fn on_link_down(&mut self, peer: PeerId) {
         self.drainers.remove(&peer);
+    }
+
+    pub fn challenges(&mut self, peer: PeerId) -> Option<&mut BTreeMap<Root, Challenge>> {
+        Some(&mut self.drainers.get_mut(&peer)?.challenges)
+    }
+
+    /// A root has left the ledger.
+    pub fn forget(&mut self, root: Root) {
+        self.drainers.values_mut().for_each(|it| _ = it.challenges.remove(&root));
     }
 
     pub fn on_lost(&mut self, root: Root) {
@@ -206,7 +217,7 @@ impl Keeper {
     }
 
     /// Claims an offered block, and says whether it could. A key may prolong a root only during one retention from
-    /// the first time, or a liar could keep any block for ever.
+    /// the first time, or from when it has [shown that it has the block](super::challenges).
     pub(super) fn adopt_offered(
         &mut self,
         cx: &mut Cx,
@@ -224,6 +235,9 @@ impl Keeper {
         // A block that a header keeps takes no more of the disk for now.
         let is_kept = entry.is_some_and(|it| it.latest_slot().is_some() && it.may_be_whole());
         let bytes = if is_kept { least_weight(cx) } else { weight(cx, block) };
+        if is_overdue && let Some(peer) = cx.members.find(&key) {
+            self.challenge(cx, peer, root);
+        }
         if is_overdue || self.is_full(cx) || !self.take_on_trust(cx, key, root, bytes) {
             return false;
         }

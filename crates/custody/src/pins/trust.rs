@@ -45,6 +45,13 @@ impl OnTrust {
         Some(self.rooms.get(&key)?.roots.get(&root)?.1)
     }
 
+    /// The key has shown that it has the block, so its word counts afresh.
+    pub fn renew(&mut self, key: PublicKey, root: Root, now: (Time, Slot)) {
+        if let Some((_, since)) = self.rooms.get_mut(&key).and_then(|it| it.roots.get_mut(&root)) {
+            *since = now;
+        }
+    }
+
     /// Takes a root out of one key's room.
     pub fn release(&mut self, key: PublicKey, root: Root) {
         self.rooms.entry(key).and_modify(|room| room.remove(root));

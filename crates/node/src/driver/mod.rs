@@ -369,6 +369,7 @@ impl Driver {
             SupplyError::NoRoom => Error::TooManySupplied,
             SupplyError::NotSaved => Error::NotSaved(self.disk_fault()),
             SupplyError::Draining => Error::Draining,
+            SupplyError::LacksSet => Error::CatchingUp,
             SupplyError::LeftSet => Error::LeftSet,
             SupplyError::Standby => PublishError::Standby.into(),
         });

@@ -149,7 +149,8 @@ impl Node {
     /// this node owes it, which takes a round trip. Call it on [`Event::Wanted`].
     /// If it gives [`Error::TooManySupplied`] or [`Error::NotSaved`], the block is not kept, but the peers
     /// that wanted it are served from memory all the same. So go on supplying.
-    /// A validator that has left the set gives [`Error::LeftSet`], unless the block was wanted.
+    /// A validator that has left the set gives [`Error::LeftSet`], unless the block was wanted. One that lacks
+    /// the set of its slot gives [`Error::CatchingUp`] likewise.
     ///
     /// [`Event::Wanted`]: crate::Event::Wanted
     pub async fn supply(&self, block: impl Into<Bytes>) -> Result<Root, Error> {

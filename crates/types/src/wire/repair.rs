@@ -232,6 +232,10 @@ wire_enum! {
         11 => PageVia { page: Box<RelayedPage>, signature: Signature },
         /// A signed letter of a drain. A receiver that it is not for passes it on.
         20 => Relayed { letter: Box<Letter>, signature: Signature },
+        /// Asks a drainer to show that it has these chunks of a block that it offers.
+        21 => Challenge { root: Root, chunks: crate::IndexSet },
+        /// The answer to `Challenge`: a hash of the sender's key and those chunks.
+        22 => Shown { root: Root, digest: [u8; 32] },
     }
 }
 

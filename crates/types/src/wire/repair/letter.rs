@@ -4,16 +4,20 @@ use swell_codec::{Commitment, Root};
 
 use super::ROOTS_PER_MESSAGE;
 use crate::wire::{Field, List, wire_enum, wire_struct};
-use crate::{ChainId, PublicKey, Term};
+use crate::{ChainId, IndexSet, PublicKey, Term};
 
 wire_enum! {
-    /// What a letter says. With no blocks, it only shows that its sender is up.
+    /// What a letter says. An offer or a confirmation of no block only shows that its sender is up.
     pub enum Body {
         /// As [`Repair::Offer`](super::Repair::Offer).
         0 => Offer { blocks: List<(Commitment, Term), ROOTS_PER_MESSAGE> },
         /// As [`Repair::Confirm`](super::Repair::Confirm). A restart or a loss at the sender changes `life`, which
         /// takes back all earlier confirmations.
         1 => Confirm { life: u64, blocks: List<(Root, Term), ROOTS_PER_MESSAGE> },
+        /// As [`Repair::Challenge`](super::Repair::Challenge).
+        2 => Challenge { root: Root, chunks: IndexSet },
+        /// As [`Repair::Shown`](super::Repair::Shown).
+        3 => Shown { root: Root, digest: [u8; 32] },
     }
 }
 

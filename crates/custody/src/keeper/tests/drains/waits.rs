@@ -110,6 +110,23 @@ fn a_relayed_confirmation_ends_with_its_signers_process_or_disk() {
 }
 
 #[test]
+fn bytes_that_are_supplied_again_and_again_are_handed_over_each_time() {
+    for count in [3, 40] {
+        let mut net = Net::new(count, 0, only_slots_count);
+        let root = net.block(100_000);
+        for turn in 0..6 {
+            net.supply(0, root).unwrap();
+            net.run(5);
+            assert!(drains(&mut net, 0), "in turn {turn}");
+            net.input(0, Input::Drain(false));
+            net.pause(std::time::Duration::from_secs(400));
+            net.advance(66);
+            net.run(5);
+        }
+    }
+}
+
+#[test]
 #[should_panic(expected = "it may have the rest")]
 fn known_issue_half_sent_a_drain_hands_over_a_part_while_a_validator_is_down() {
     let mut net = Net::new(9, 0, by_default);

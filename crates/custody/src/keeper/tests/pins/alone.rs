@@ -59,6 +59,30 @@ fn a_pin_counts_from_the_slot_of_a_leader_that_returns_after_a_restart() {
     }
 }
 
+#[test]
+fn a_validator_that_lacks_the_set_of_its_slot_confirms_no_supply_until_it_has_it() {
+    for (does_first_end, unaware, stays) in
+        [(true, 0..5, false), (false, 4..5, false), (true, 4..5, true)]
+    {
+        let mut net = Net::new(5, 0, only_slots_count);
+        net.replace_sets(&[(0, 0..5), (20, 0..4 + usize::from(stays))], does_first_end);
+        let late = net.sets.pop().unwrap();
+        unaware.for_each(|node| net.restart(node));
+        net.advance(20);
+        net.run(10);
+        supplied(&mut net, [4]);
+        net.advance(60);
+        net.run(10);
+        let root = net.block(100);
+        assert!(net.supply(4, root).is_err(), "{does_first_end}");
+        net.call(4, |custody, now, members| {
+            members.add_epoch(&late);
+            custody.on_chain(now, members);
+        });
+        assert_eq!(net.supply(4, root), if stays { Ok(()) } else { Err(SupplyError::LeftSet) });
+    }
+}
+
 /// Nothing outside the lost disk differs from a history with no such supply.
 #[test]
 #[should_panic(expected = "no keeper has heard of it")]
