@@ -23,6 +23,8 @@ use crate::keeper::expiry::is_slot_guessed;
 const NOTICE_TIME: Duration = Duration::from_secs(5);
 /// With more doubts of one kind than this, the oldest two are merged.
 const MAX_DOUBTS: usize = 6;
+/// A large set's sample rules out a header if one in so many vouches for it at most, by number and by stake.
+const RARE: usize = 24;
 
 /// What an answer claims.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -229,20 +231,33 @@ impl Keeper {
         let set = cx.members.epoch_of(slot).unwrap_or(cx.quorum.epoch());
         let lacks_it = |peer: PeerId| {
             let list = self.repairing.blocks.coverage(peer, since);
-            list.is_some() && !vouchers.contains(peer.0)
+            list.is_some_and(|list| {
+                !list.emptied_in.is_some_and(|it| may_have_signed(cx, it, slot))
+            }) && !vouchers.contains(peer.0)
         };
-        if quorum::is_large(set) {
-            let lacking = cx.live_peers().filter(|&it| lacks_it(it)).count();
-            let of_links = Weight::by_count(lacking, cx.live_peers().count().max(1));
+        let lacking = Weight::of(set, quorum::validators(set).filter(|&it| lacks_it(it)));
+        if cx.complete_quorum(set, quorum::validators(set).filter(|&it| lacks_it(it))) {
+            // That an emptied node lacks the header says nothing, however much stake it has.
+            let emptied_in = self.repairing.knowledge.doubts.emptied_in;
+            return !emptied_in.is_some_and(|it| may_have_signed(cx, it, slot))
+                || cx.members.count_others(set) == 0
+                || lacking.without(set, cx.members.me()).is_majority();
+        }
+        if !quorum::is_large(set) {
+            return false;
+        }
+        if vouchers.is_empty() {
+            let links = cx.live_peers().filter(|&it| lacks_it(it)).count();
+            let of_links = Weight::by_count(links, cx.live_peers().count().max(1));
             return cx.reaches_quorum(set, lacks_it)
                 || (cx.members.is_outside() && of_links.is_quorum());
         }
-        // That an emptied node lacks the header says nothing, however much stake it has.
-        let emptied_in = self.repairing.knowledge.doubts.emptied_in;
-        let lacking = Weight::of(set, quorum::validators(set).filter(|&it| lacks_it(it)));
-        cx.reaches_quorum(set, lacks_it)
-            && (!emptied_in.is_some_and(|it| may_have_signed(cx, it, slot))
-                || lacking.without(set, cx.members.me()).is_majority())
+        // A peer that was not told the proposer cannot speak for its links. But a third would show in the sample.
+        let sample = || cx.quorum.candidates().iter().take(quorum::SMALL_SET);
+        let ayes = sample().filter(|it| vouchers.contains(it.0)).count();
+        cx.quorum.is_sample_carried(lacks_it)
+            && RARE * ayes <= sample().filter(|&&it| lacks_it(it)).count()
+            && RARE as f64 * Weight::of(set, vouchers.iter().map(PeerId)).share() <= 1.0
     }
 
     /// Drops the slots that have expired or are vouched for from both ends of each doubt.

@@ -11,7 +11,7 @@ use swell_types::wire::repair::{Coverage, Slots};
 use swell_types::{PeerId, Slot, Time, quorum};
 
 use super::doubts::{Doubt, has_few_links, sets};
-use super::{COMPARE_EVERY, DIALS_PER_TICK, FIRST_SAMPLE, LIST_PATIENCE, Repairing};
+use super::{COMPARE_EVERY, DIALS_PER_TICK, LIST_PATIENCE, Repairing};
 use crate::cx::{Cx, LINGER};
 use crate::keeper::Keeper;
 
@@ -86,8 +86,8 @@ impl Keeper {
             }
         }
         if reading.disputed.is_some() && now - reading.disputed_at < LINKS_PATIENCE && is_overdue {
-            // In a large set, only the sample can vouch for a header.
-            let sample = cx.quorum.candidates().iter().take(3 * FIRST_SAMPLE).copied();
+            // In a large set, links are too few to judge a header. The sample goes first.
+            let sample = cx.quorum.candidates().iter().copied();
             let sample = sample.filter(|it| quorum::is_large(cx.quorum.epoch()) && is_stranger(it));
             due.extend(sample);
         }

@@ -1,6 +1,8 @@
 //! What a node may conclude from its peers' lists.
 
+mod disputes;
 mod doubts;
+mod followers;
 
 use std::ops::Range;
 use std::time::Duration;

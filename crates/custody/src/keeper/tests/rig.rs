@@ -57,6 +57,8 @@ pub struct Node {
     pub fetches: BTreeMap<Root, Fetch>,
     /// The blocks that it has fetched for a peer, and serves to it from memory.
     loans: BTreeSet<(Root, PeerId)>,
+    /// Its followers, each with the messages that wait for it.
+    pub followers: BTreeMap<PeerId, Vec<Control>>,
     pub events: Vec<Event>,
     pub receipts: Vec<BlockId>,
     /// The roots that it has confirmed to a node that drains.
@@ -459,7 +461,9 @@ impl Net {
                 rtt: Some(Duration::from_millis(1)),
                 backlog: 0,
             };
-            let all = self.linked(node).into_iter().map(link).collect();
+            let followers =
+                self.nodes[node].followers.keys().map(|&peer| Link { peer, ..link(node) });
+            let all = self.linked(node).into_iter().map(link).chain(followers).collect();
             self.report(node, Report::Tick(Links { all, dial_budget: 8, ..Links::default() }));
             self.nodes[node].fetches.clone().into_values().for_each(|it| self.fetch(node, it));
             self.keeper(node).check_invariants();
@@ -537,6 +541,9 @@ impl Net {
         let is_linked = |to: PeerId| self.links.contains_key(&(node, to.index()));
         let own = &mut self.nodes[node];
         match command {
+            Command::Send(to, message) if own.followers.contains_key(&to) => {
+                own.followers.entry(to).or_default().push(*message)
+            }
             Command::Send(to, mut message) if is_linked(to) => {
                 if let Control::Repair { message: Repair::Confirm { blocks, .. } } = &*message {
                     own.taken_over.extend(blocks.0.iter().map(|&(root, _)| (to.index(), root)));

@@ -1,0 +1,105 @@
+//! Headers whose proposers a node was not told, and those of a set that it was not in.
+
+use swell_types::{Checked, Roster, Told};
+
+use super::super::expiry::{named_and_published, without_schedule};
+use super::*;
+
+/// Has the first nodes take a block. The others see its header, and are not told its proposer.
+pub fn published_to_those_told(net: &mut Net, root: Root, told: usize) {
+    let (slot, key) = (net.slot, net.config(0).key.public());
+    (0..told).for_each(|node| net.call(node, |_, _, members| _ = members.name(slot, key)));
+    net.publish(root, 0..told);
+    let header = Checked::sign(&net.config(0), slot, net.commitment(root));
+    (told..net.nodes.len()).for_each(|node| net.report(node, Report::Header(Box::new(header))));
+}
+
+/// Asks as a client does until there is an answer, and gives that header's slot.
+fn first_answer(net: &mut Net, node: usize, root: Root, slot: u64) -> Option<u64> {
+    let asked_at = net.now;
+    for _ in 0..40 {
+        let (custody, members) = net.nodes[node].process.as_ref().unwrap();
+        if let Some(input) = custody.dispute(net.now, members, crate::Subject::Root(root), asked_at)
+        {
+            net.input(node, input);
+        } else if let Ok(header) = net.header(node, root) {
+            return header.map(|header| header.slot);
+        }
+        net.input(node, Input::Close(slot));
+        net.tick();
+    }
+    panic!("there is no answer");
+}
+
+#[test]
+fn a_node_that_skips_a_round_does_not_deny_its_block() {
+    for (count, told, slots) in [(4, 3, 1), (7, 4, 1), (7, 4, 3), (20, 19, 1), (140, 60, 3)] {
+        let mut net = without_schedule(count);
+        net.run(10);
+        net.pause(Duration::from_millis(1));
+        let root = net.block(100);
+        published_to_those_told(&mut net, root, told);
+        (0..slots).for_each(|_| net.advance(1));
+        assert_eq!(first_answer(&mut net, count - 1, root, 1), Some(1), "{told} of {count}");
+    }
+}
+
+#[test]
+fn in_a_large_set_those_that_skip_a_round_do_not_speak_for_their_links() {
+    let mut net = without_schedule(140);
+    let root = net.block(100);
+    published_to_those_told(&mut net, root, 50);
+    (0..6).for_each(|_| net.advance(1));
+    net.tick();
+    for node in 100..110 {
+        net.input(node, Input::Close(1));
+        assert_eq!(first_answer(&mut net, node, root, 1), Some(1));
+    }
+}
+
+#[test]
+fn a_node_that_skips_a_round_gives_no_older_header_of_its_bytes() {
+    let mut net = without_schedule(7);
+    let root = named_and_published(&mut net, 0..7);
+    net.advance(1);
+    net.tick();
+    published_to_those_told(&mut net, root, 6);
+    net.advance(1);
+    assert_eq!(first_answer(&mut net, 6, root, 2), Some(2));
+}
+
+#[test]
+fn a_header_that_only_its_signer_lists_is_ruled_out() {
+    for count in [4, 140] {
+        let mut net = without_schedule(count);
+        let root = net.block(100);
+        published_to_those_told(&mut net, root, 1);
+        (0..6).for_each(|_| net.advance(1));
+        net.run(5);
+        assert_eq!(first_answer(&mut net, count - 1, root, 1), None);
+    }
+}
+
+#[test]
+fn a_joiner_gives_the_old_sets_headers_and_fetches_none_of_its_blocks() {
+    for (is_told, slots) in [(true, 20), (false, 150)] {
+        let mut net = Net::new(5, 0, by_default);
+        let all = net.epoch.roster().clone();
+        let turns = || -> Arc<dyn swell_types::Schedule> {
+            if is_told { Arc::new(Told) } else { Arc::new(Listed(vec![0])) }
+        };
+        let four = Roster::new(all.validators()[..4].to_vec()).unwrap();
+        let first = Epoch::first(0, four, [1; 32], turns());
+        let next = first.next(slots, all, [1; 32], turns());
+        net.sets = vec![first.into(), next.into()];
+        net.stop(4);
+        (0..4).for_each(|node| net.restart(node));
+        let root = named_and_published(&mut net, 0..4);
+        net.advance(slots);
+        net.start(4);
+        net.wait_until_ready(4);
+        net.run(5);
+        assert_eq!(net.header(4, root).map(|it| it.map(|it| it.slot)), Ok(Some(1)));
+        assert!(net.nodes[4].disk.roots.is_empty());
+    }
+}

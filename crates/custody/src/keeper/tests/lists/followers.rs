@@ -1,0 +1,231 @@
+//! What a follower may conclude from its upstreams' lists.
+
+use std::collections::VecDeque;
+
+use swell_types::seam::{Command, Link, Links};
+use swell_types::{Checked, FollowerId, Membership, Slot};
+
+use super::super::expiry::{named_and_published, without_schedule};
+use super::disputes::published_to_those_told;
+use super::*;
+use crate::{Custody, DiskJob, DiskNews, Output};
+
+/// Followers are numbered from here on.
+const FIRST: usize = 100;
+
+struct Follower {
+    custody: Custody,
+    members: Membership,
+    upstreams: Vec<usize>,
+    links: Links,
+}
+
+/// Validators, and followers that get each block as soon as they fetch it.
+struct Tree {
+    net: Net,
+    followers: Vec<Follower>,
+    mail: VecDeque<(usize, Report)>,
+}
+
+fn connection(follower: usize) -> PeerId {
+    FollowerId((follower - FIRST).try_into().unwrap()).connection()
+}
+
+impl Tree {
+    fn new(net: Net) -> Self {
+        Self { net, followers: Vec::new(), mail: VecDeque::new() }
+    }
+
+    /// Starts a follower, and links it to those of its upstreams that run.
+    fn follow(&mut self, upstreams: &[usize]) -> usize {
+        let (net, node) = (&mut self.net, FIRST + self.followers.len());
+        let mut config = net.config(node);
+        config.upstreams = upstreams.iter().map(|&it| net.config(it).key.public()).collect();
+        let mut members = Membership::new(net.now, &config, net.sets[0].clone(), net.slot);
+        net.sets[1..].iter().for_each(|set| _ = members.add_epoch(set));
+        let (custody, links) = (Custody::new(config, &members, net.now), Links::default());
+        self.followers.push(Follower { custody, members, upstreams: upstreams.into(), links });
+        for (&upstream, number) in upstreams.iter().zip(0..) {
+            if upstream < FIRST && !net.is_running(upstream) {
+                continue;
+            }
+            for (end, peer) in [(upstream, connection(node)), (node, PeerId(number))] {
+                let link = Link { peer, is_live: true, is_contact: true, rtt: None, backlog: 0 };
+                match end.checked_sub(FIRST) {
+                    Some(nth) => self.followers[nth].links.all.push(link),
+                    None => _ = net.nodes[end].followers.insert(peer, Vec::new()),
+                }
+                self.mail.push_back((end, Report::LinkUp(peer)));
+            }
+        }
+        self.run(10);
+        node
+    }
+
+    fn run(&mut self, seconds: u32) {
+        (0..4 * seconds).for_each(|_| self.tick());
+    }
+
+    fn tick(&mut self) {
+        self.net.tick();
+        for (it, node) in self.followers.iter_mut().zip(FIRST..) {
+            it.members.begin_slot(self.net.now, self.net.slot);
+            it.custody.on_chain(self.net.now, &it.members);
+            self.mail.push_back((node, Report::Tick(it.links.clone())));
+        }
+        self.deliver();
+    }
+
+    fn deliver(&mut self) {
+        loop {
+            self.collect();
+            let Some((node, report)) = self.mail.pop_front() else { return };
+            match node.checked_sub(FIRST).map(|nth| &mut self.followers[nth]) {
+                Some(it) => it.custody.on_report(self.net.now, &it.members, &report),
+                None => self.net.report(node, report),
+            }
+        }
+    }
+
+    fn collect(&mut self) {
+        let mut sent = Vec::new();
+        for (node, it) in self.net.nodes.iter_mut().enumerate() {
+            for (&to, messages) in &mut it.followers {
+                sent.extend(messages.drain(..).map(|message| (node, to, Box::new(message))));
+            }
+        }
+        for (it, node) in self.followers.iter_mut().zip(FIRST..) {
+            while let Some(output) = it.custody.poll_output() {
+                match output {
+                    Output::Live(Command::Send(to, message)) => sent.push((node, to, message)),
+                    Output::Live(Command::Fetch(fetch)) => {
+                        self.mail.push_back((node, self.net.verdict(fetch.commitment.root())));
+                    }
+                    Output::Disk(DiskJob::Save(save)) => {
+                        let news = Input::Disk(DiskNews::Saved(save.id, Ok(())));
+                        it.custody.handle(self.net.now, &it.members, news);
+                    }
+                    _ => {}
+                }
+            }
+        }
+        for (node, to, message) in sent {
+            let (to, from) = match FollowerId::of(to).map(|id| id.0 as usize) {
+                Some(nth) => {
+                    let number = self.followers[nth].upstreams.iter().position(|&it| it == node);
+                    (FIRST + nth, PeerId(number.unwrap() as u32))
+                }
+                None => (self.followers[node - FIRST].upstreams[to.index()], connection(node)),
+            };
+            self.mail.push_back((to, Report::Message(from, message)));
+        }
+    }
+
+    fn input(&mut self, node: usize, input: Input) {
+        let it = &mut self.followers[node - FIRST];
+        it.custody.handle(self.net.now, &it.members, input);
+        self.deliver();
+    }
+
+    /// The slot of the header that a client gets.
+    fn header(&mut self, node: usize, root: Root) -> Result<Option<Slot>, Absence> {
+        self.net.pause(Duration::from_millis(1));
+        let asked_at = self.net.now;
+        for _ in 0..8 {
+            let Follower { custody, members, .. } = &self.followers[node - FIRST];
+            if !custody.needs_check(self.net.now, members, asked_at) {
+                return Ok(custody.header(self.net.now, members, root)?.map(|it| it.slot));
+            }
+            self.input(node, Input::Check);
+            self.tick();
+        }
+        Err(Absence::CatchingUp)
+    }
+}
+
+#[test]
+fn a_follower_behind_a_leaver_reads_lists_before_it_answers() {
+    let mut tree = Tree::new(Net::new(5, 0, by_default));
+    tree.net.replace_sets(&[(0, 0..5), (10, 0..4)], false);
+    tree.net.advance(20);
+    tree.net.stop(3);
+    let sentry = tree.follow(&[4]);
+    for node in [tree.follow(&[3, 4]), tree.follow(&[sentry])] {
+        let root = published(&mut tree.net, 0..3);
+        assert_eq!(tree.header(node, root), Ok(Some(21)));
+        assert_eq!(tree.header(node, unknown()), Ok(None));
+    }
+}
+
+#[test]
+fn a_follower_does_not_go_by_a_cut_off_upstream_while_the_other_refills() {
+    let mut tree = Tree::new(Net::new(7, 0, by_default));
+    split(&mut tree.net, 5..7);
+    let root = published(&mut tree.net, 0..5);
+    tree.net.advance(10);
+    tree.net.run(5);
+    tree.net.wipe(1);
+    tree.net.nodes[1].stalled_jobs = Some(Vec::new());
+    let node = tree.follow(&[1, 6]);
+    assert_eq!(tree.header(node, root), Err(Absence::CatchingUp));
+    tree.net.release(1);
+    tree.run(5);
+    assert_eq!(tree.header(node, root), Ok(Some(1)));
+    assert_eq!(tree.header(node, unknown()), Ok(None));
+}
+
+#[test]
+fn a_follower_hears_of_a_header_whose_block_its_upstream_lacks() {
+    let mut tree = Tree::new(Net::new(4, 0, by_default));
+    (0..3).for_each(|node| tree.net.nodes[node].withholds = true);
+    let root = published(&mut tree.net, 0..3);
+    let header = Checked::sign(&tree.net.config(0), 1, tree.net.commitment(root));
+    tree.net.report(3, Report::Header(Box::new(header)));
+    let node = tree.follow(&[3]);
+    assert_eq!(tree.header(node, root), Ok(Some(1)));
+}
+
+#[test]
+fn a_follower_gives_no_older_header_while_it_cannot_judge_a_later_one() {
+    let mut tree = Tree::new(without_schedule(4));
+    tree.net.stop(3);
+    let (node, key) = (tree.follow(&[2, 3]), tree.net.config(0).key.public());
+    tree.followers[0].members.name(1, key);
+    let root = named_and_published(&mut tree.net, 0..3);
+    tree.run(5);
+    assert_eq!(tree.header(node, root), Ok(Some(1)));
+    tree.net.advance(1);
+    published_to_those_told(&mut tree.net, root, 3);
+    tree.net.advance(10);
+    tree.run(5);
+    assert_eq!(tree.header(node, root), Err(Absence::CatchingUp));
+}
+
+#[test]
+fn a_follower_does_not_deny_a_header_that_its_upstream_cannot_judge() {
+    let mut tree = Tree::new(without_schedule(4));
+    tree.net.stop(3);
+    let root = named_and_published(&mut tree.net, 0..3);
+    tree.net.advance(10);
+    let sentry = tree.follow(&[2, 3]);
+    let node = tree.follow(&[sentry]);
+    assert_eq!(tree.header(node, root), Err(Absence::CatchingUp));
+}
+
+#[test]
+fn a_follower_closes_no_round_without_the_block_that_its_upstream_has_skipped() {
+    let mut tree = Tree::new(without_schedule(20));
+    let (node, root) = (tree.follow(&[19]), tree.net.block(100));
+    tree.net.pause(Duration::from_millis(1));
+    published_to_those_told(&mut tree.net, root, 19);
+    for _ in 0..20 {
+        tree.net.advance(1);
+        tree.tick();
+        tree.input(node, Input::Close(1));
+        let (Follower { custody, members, .. }, now) = (&tree.followers[0], tree.net.now);
+        if custody.is_closed(now, members, 1) && custody.knows_headers(now, members, 1).is_ok() {
+            return assert_eq!(tree.header(node, root), Ok(Some(1)));
+        }
+    }
+    panic!("the slot stays open");
+}
