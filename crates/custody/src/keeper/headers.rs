@@ -117,7 +117,10 @@ impl Keeper {
         let (root, rivals) =
             (header.commitment.root(), self.ledger.headers_of(header.slot, header.proposer));
         self.candidates.remove(&header);
-        cx.report(Event::Announced(Box::new(header), header.proposer));
+        let is_announced = self.ledger.get(root).is_some_and(|it| it.is_announced(&header));
+        if !is_announced {
+            cx.report(Event::Announced(Box::new(header), header.proposer));
+        }
         if let [first] = rivals[..] {
             cx.command(Command::Incident(Incident::Equivocation));
             cx.report(Event::Equivocation(Box::new([first, header])));
@@ -126,7 +129,9 @@ impl Keeper {
         if header.proposer == cx.members.key() {
             self.drain.add(cx.now, root);
         }
-        self.await_verdict(cx, &header);
+        if !is_announced {
+            self.await_verdict(cx, &header);
+        }
         self.review(cx, root);
         if let [first] = rivals[..] {
             self.review(cx, first.commitment.root());
@@ -174,7 +179,7 @@ impl Keeper {
         while entry.unreported.first().is_some_and(|&block| entry.accepted(block).is_none()) {
             entry.unreported.pop_first();
         }
-        entry.unreported.insert(header.id());
+        entry.announce(header);
         entry.is_verdict_due |= is_due;
         // Only a block that was published here takes no time.
         let elapsed = Duration::from_micros((header.proposer != cx.members.key()).into());

@@ -51,6 +51,8 @@ pub struct Lease {
     pub(super) is_far: bool,
     /// True if the block is another set's, and the claim only keeps its header.
     pub is_header_only: bool,
+    /// True if this copy has had its events, so that it has no more when its slot begins.
+    pub(super) is_announced: bool,
     /// When the ledger next looks at the claim, once its slot has expired.
     pub(super) due_at: Option<Time>,
 }
@@ -78,6 +80,7 @@ impl Lease {
             kept_until: now + retention.kept().max(owed + retention.margin()).saturating_sub(age),
             is_far: false,
             is_header_only: false,
+            is_announced: false,
             due_at: None,
         }
     }
@@ -88,6 +91,7 @@ impl Lease {
         self.claim.raise_to(self.floor);
         self.extra_slots = self.extra_slots.max(replaced.extra_slots);
         self.is_timed |= replaced.is_timed;
+        self.is_announced |= replaced.is_announced;
         self.is_header_only &= replaced.is_header_only;
         self.is_prolonged |= replaced.is_prolonged;
         self.owed_until = self.owed_until.max(replaced.owed_until);
@@ -294,6 +298,18 @@ impl Entry {
         ];
         let leases = keys.into_iter().filter_map(|key| self.lease(key));
         leases.filter(move |lease| lease.claim.signed().map(Header::id) == Some(block))
+    }
+
+    /// Notes that a header has been announced, and awaits its verdict event.
+    pub fn announce(&mut self, header: &Header) {
+        self.unreported.insert(header.id());
+        let copy = self.leases.entry(ClaimKey::Copied(header.slot, header.proposer));
+        copy.and_modify(|lease| lease.is_announced = true);
+    }
+
+    /// True if a header has been announced as that of a copy.
+    pub fn is_announced(&self, header: &Header) -> bool {
+        self.leases_of(header.id()).any(|lease| lease.is_announced)
     }
 
     pub fn synced(&self, key: ClaimKey) -> Option<Synced<'_>> {

@@ -171,6 +171,8 @@ fn a_follower_does_not_go_by_a_cut_off_upstream_while_the_other_refills() {
     tree.net.release(1);
     tree.run(5);
     assert_eq!(tree.header(node, root), Ok(Some(1)));
+    split(&mut tree.net, 0..0);
+    tree.run(10);
     assert_eq!(tree.header(node, unknown()), Ok(None));
 }
 
