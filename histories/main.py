@@ -181,6 +181,7 @@ def main():
     add("--also", type=names, default=[], help="`extras`, or some: " + ",".join(extras.EXTRAS))
     add("--without", type=names, default=[], help="features to switch off")
     add("--strict", action="store_true", help="label no failure as a known bug")
+    add("--open", nargs="+", default=[], help="with --strict, still label these bugs")
     add("--out", default="runs/histories", help="where failed histories are kept")
     add("--keep", action="store_true", help="keep those that pass too")
     add("--plan", metavar="FILE", help="play this plan, and draw none")
@@ -191,7 +192,7 @@ def main():
     add("--here", help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.strict:
-        model.KNOWN.clear()
+        model.KNOWN.intersection_update(options.open)
     if "SWELL_OLD" not in os.environ:
         if "releases" in options.only:
             parser.error("`releases` needs an earlier program in $SWELL_OLD")

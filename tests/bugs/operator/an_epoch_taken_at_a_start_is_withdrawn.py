@@ -8,7 +8,7 @@ The epoch is gone, and the validator that it removed publishes and gets a certif
 import signal
 import time
 
-from operators import SWELL, Network, conclude, until
+from operators import Network, conclude, until
 
 
 def trial(trigger):
