@@ -389,12 +389,24 @@ impl Entry {
         IndexSet::from(0..self.k()).is_subset(chunks)
     }
 
+    /// The last slot before `end` with a header that [counts](Lease::header).
+    fn last_before(&self, members: &Membership, end: Slot) -> Option<Slot> {
+        let last = |kind: fn(Slot, PublicKey) -> ClaimKey| {
+            let [first, end] = [0, end].map(|slot| kind(slot, PublicKey([0; 32])));
+            self.leases.range(first..end).rev().find_map(|(_, it)| Some(it.header(members)?.slot))
+        };
+        last(ClaimKey::Published).max(last(ClaimKey::Copied))
+    }
+
     /// The particular chunks that are owed: this node's lane, and what it has lost. A node that
     /// `has_block`, as its first k chunks, owes only a part of the lane's parity.
     pub fn owed_chunks(&self, config: &Config, members: &Membership, has_block: bool) -> IndexSet {
         let mut chunks = self.lost.clone();
         let slot = self.header(members).map(|header| header.slot).or(self.latest_slot());
-        if let Some(slot) = slot.filter(|_| config.upstreams.is_empty()) {
+        // The same bytes may have been published in several sets, and each has its own lanes.
+        let earlier =
+            |&slot: &Slot| self.last_before(members, members.epoch_of(slot)?.first_slot());
+        for slot in std::iter::successors(slot.filter(|_| config.upstreams.is_empty()), earlier) {
             let duty = if has_block { Membership::whole_duty } else { Membership::duty };
             chunks.add_all(&duty(members, slot, self.commitment.layout()));
         }
