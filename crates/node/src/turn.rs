@@ -94,6 +94,12 @@ pub fn may_publish(
     answer
 }
 
+/// Lets the engine send and save its last words, before the connections are closed.
+pub fn stop(host: &mut impl Host) {
+    handle(host, Input::Stopping);
+    transmit(host);
+}
+
 /// Sends what is ready, and says whether the engine may have more.
 fn transmit(host: &mut impl Host) -> bool {
     host.read_clock();

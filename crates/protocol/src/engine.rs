@@ -76,6 +76,8 @@ pub enum Input {
     Missed(Slot),
     /// What the disk says of [`Output::Grants`].
     Grants(signing::GrantNews),
+    /// The process is about to end. The driver gives it no block after this.
+    Stopping,
 }
 
 impl From<live::Input> for Input {

@@ -46,11 +46,6 @@ impl Swarm {
         self.custody.keeper().promise()
     }
 
-    /// The grants that the disk must be given if the process is to stop now.
-    pub fn final_grants(&self) -> Option<Box<swell_types::wire::grants::GrantFile>> {
-        self.signer.final_grants(self.live.members())
-    }
-
     fn on_chain(&mut self, has_changed: bool) {
         if has_changed {
             self.custody.on_chain(self.now, self.live.members());
@@ -207,6 +202,7 @@ impl Engine for Swarm {
             Input::Beacon(peer, beacon) => {
                 self.signer.on_beacon(now, self.live.members(), peer, beacon.as_deref());
             }
+            Input::Stopping => self.signer.on_stopping(now, self.live.members()),
             Input::Missed(slot) => self.signer.on_missed(slot),
             Input::Grants(news) => self.signer.on_grant_news(now, self.live.members(), &news),
             Input::Witnessed { spans, is_unread } => {

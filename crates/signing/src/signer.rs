@@ -9,7 +9,6 @@ use rand_chacha::ChaCha12Rng;
 use swell_codec::Root;
 use swell_types::seam::{Command, Links, Report, Standing};
 use swell_types::wire::Control;
-use swell_types::wire::grants::GrantFile;
 use swell_types::wire::signing::{Continuity, Signing, Testimony};
 use swell_types::{
     Checked, ClaimKey, Config, FollowerId, Header, Membership, PeerId, PublishError, Slot, Span,
@@ -65,7 +64,7 @@ enum State {
     Inquiring(Box<Inquiry>),
     /// Another process with this key signs.
     Standby { until: Time },
-    /// The node is no validator.
+    /// The node is no validator, or is stopping.
     Follower,
 }
 
@@ -364,6 +363,7 @@ impl Signer {
             Signing::Ask { nonce } => self.witness.on_ask(cx, peer, *nonce),
             Signing::Claim { claim } => self.witness.grantor.on_claim(cx, peer, claim),
             Signing::Terms { terms } => self.grants.on_terms(now, members, peer, *terms),
+            Signing::Release { taken } => self.witness.grantor.on_release(cx, peer, *taken),
             Signing::AskFor { nonce, subject } => {
                 self.witness.on_ask_for(cx, peer, *subject, *nonce);
             }
@@ -534,12 +534,20 @@ impl Signer {
         self.witness.records.unsaved()
     }
 
-    /// The grants that must be written then.
-    pub fn final_grants(&self, members: &Membership) -> Option<Box<GrantFile>> {
-        let State::Inquiring(inquiry) = &self.state else { return None };
+    /// This process will sign nothing more. It gives its key back, unless the last one may have signed more than it knows of.
+    pub fn on_stopping(&mut self, now: Time, members: &Membership) {
+        let State::Inquiring(inquiry) = &self.state else { return };
         let oldest = members.calendar().before(members.slot(), members.leeway() - 1);
         let is_final = !self.start.withholds(oldest, inquiry, members, &self.config);
-        self.witness.grantor.file(&self.claimant, is_final)
+        let cx = cx!(self, now, members);
+        cx.outputs.extend(self.witness.grantor.file(cx.claimant, is_final).map(Output::Grants));
+        let taken = cx.claimant.used(members.slot());
+        for &peer in &self.linked {
+            if is_final && !is_guessed(members) && cx.claimant.has_told(peer) {
+                cx.send(peer, Signing::Release { taken });
+            }
+        }
+        self.state = State::Follower;
     }
 
     /// The next thing to do.

@@ -120,7 +120,7 @@ impl Facts<'_> {
     }
 
     /// True if the signing rule makes a block's proposer give up its slot. By the clock, its earlier process could
-    /// have signed that slot, and its disk is not the one that it had, or a witness of that process may be silent.
+    /// have signed that slot, and its disk is not the one that it had, or a witness may be silent after a crash.
     /// Two proposers keep their turns: one that starts in slot 0 before its key has signed, and a set's only
     /// validator that has never had peers. Silence is no excuse while over a third of the stake is down.
     fn is_lost_to_restart(&self, block: usize) -> bool {
@@ -150,12 +150,28 @@ impl Facts<'_> {
         };
         let stake = |&v: &usize| u128::from(plan.validators[v].stake);
         let down = members.iter().filter(|&&v| !self.lives[v].live(start_s, start_s));
-        let lacks_witness = !members.iter().all(answers)
+        let has_stopped = members.len() <= swell_protocol::quorum::SMALL_SET
+            && self.follows_clean_stop(planned.proposer, restart_s);
+        let lacks_witness = !has_stopped
+            && !members.iter().all(answers)
             && 3 * down.map(stake).sum::<u128>() <= members.iter().map(stake).sum::<u128>();
         earliest.as_secs_f64() <= shown_s
             && (life.damage.contains(&restart_s) || lacks_witness)
             && !is_launch
             && !is_alone
+    }
+
+    /// True if a validator's last process before this start stopped cleanly, after the slots of its own start had passed.
+    fn follows_clean_stop(&self, validator: usize, start_s: f64) -> bool {
+        use crate::plan::Action::{Kill, PowerLoss, Stop};
+        let steps = self.plan.steps.iter().filter(|it| it.validator == validator);
+        let mut ends = steps.filter(|it| matches!(it.action, Kill | PowerLoss | Stop));
+        let settled_s = 2.0 * self.plan.leeway() as f64 * self.plan.node.slot_s;
+        ends.rfind(|it| it.at.as_secs_f64() <= start_s).is_some_and(|end| {
+            let end_s = end.at.as_secs_f64();
+            let began_s = self.lives[validator].last_start_s(end_s);
+            matches!(end.action, Stop) && (began_s.is_infinite() || end_s - began_s > settled_s)
+        })
     }
 
     fn excuse(&self, block: usize) -> Option<&'static str> {

@@ -110,9 +110,7 @@ impl Driver {
         if let Some(spans) = self.swarm().unsaved_spans() {
             self.store().witness(spans);
         }
-        if let Some(file) = self.swarm().final_grants() {
-            self.store().note_grants(*file);
-        }
+        turn::stop(&mut self);
         self.disk.submit(self.now.time, DiskJob::Age(Duration::ZERO));
         self.transport.close_all(self.now);
         let mut store = self.disk.store().clone();

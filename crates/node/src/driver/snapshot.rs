@@ -45,7 +45,7 @@ const STANDBY: &str = "another node is running with this key, so this one stands
 
 /// What they say of a process that may not sign its coming turns.
 const WITHHOLDING: &str = "another process with this key may have signed this node's coming turns; \
-    it is ready once those have passed and, if it has a spare, it reaches most of the other validators";
+    it is ready once those have passed, and most of the other validators have granted it the key";
 
 /// What they say of a node that is being drained.
 const DRAINING: &str = "this node is draining, and confirms nothing new; wipe its disk once swell drain \

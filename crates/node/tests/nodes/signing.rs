@@ -52,6 +52,18 @@ async fn a_spare_stands_by_and_takes_over_and_the_first_node_then_stands_by_for_
 }
 
 #[tokio::test]
+async fn after_a_clean_stop_a_new_host_signs_the_slot_for_which_the_chain_waits() {
+    let cluster = Cluster::new(4);
+    let mut nodes = cluster.start().await;
+    advance(&nodes, 4).await;
+    ready(&nodes).await;
+    nodes.swap_remove(0).shutdown().await;
+    nodes.push(spare(&cluster));
+    advance(&nodes, 4).await;
+    eventually(async || nodes[3].publish(4, block(1, 1000)).await.is_ok()).await;
+}
+
+#[tokio::test]
 async fn of_two_processes_that_start_together_one_signs() {
     let cluster = Cluster::new(7);
     let mut nodes = Vec::from_iter((1..7).map(|index| cluster.builder(index).start().unwrap()));

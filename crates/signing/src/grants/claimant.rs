@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use swell_types::wire::List;
-use swell_types::wire::grants::{Claim, GrantFile, Holder, Lease, MAX_ANCESTORS, Place, ProcessId};
+use swell_types::wire::grants::{
+    Claim, GrantFile, Holder, Lease, MAX_ANCESTORS, Place, ProcessId, Taken,
+};
 use swell_types::{Config, PeerId, Slot};
 
 #[derive(Clone, Debug)]
@@ -49,6 +51,10 @@ impl Claimant {
         if file.processes.0.iter().all(|it| it.0 != self.holder.process) {
             (self.ancestors, self.had_twin) = (file.processes.0.clone(), file.has_twin);
             self.is_heir = true;
+            // A directory may be moved once its process has stopped.
+            if let Some((_, directory)) = self.ancestors.first_mut().filter(|_| file.is_final) {
+                *directory = self.directory;
+            }
             self.told.clear();
         }
     }
@@ -74,6 +80,12 @@ impl Claimant {
         if before != (true, self.twin, self.ancestors.len()) {
             self.told.clear();
         }
+    }
+
+    /// What this process and its ancestors may have signed, now that the chain is in `slot`.
+    pub fn used(&self, slot: Slot) -> Taken {
+        let early_in = (self.last_used > Some(slot)).then_some(slot);
+        Taken { until: self.last_used.min(Some(slot)), early_in, lost_in: None }
     }
 
     pub fn lease(&self) -> Lease {

@@ -7,19 +7,19 @@
 //! | another process on the holder's socket | no, the holder has ended | what it could sign, until all witnesses answer |
 //! | any other process | yes | what the holder could sign |
 //!
-//! A holder that needs votes has no lease, since it can sign only what it has been given.
+//! A holder that needs votes has no lease, since it can sign only what it has been given. One that stops cleanly
+//! gives the key back, and says what it has signed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use swell_types::wire::List;
 use swell_types::wire::grants::{Claim, Grant, GrantFile, Holder, Lease, MAX_GRANTS, Taken, Terms};
-use swell_types::{PeerId, PublicKey, Slot, Time};
+use swell_types::{PeerId, PublicKey, Time};
 
 use super::authority::Authority;
 use super::claimant::Claimant;
 use super::{REVOCATION, taken};
-use crate::slots::is_guessed;
 use crate::{Cx, Output};
 
 /// An answer waits this long for the disk. It then goes with no grant, since its evidence is needed too.
@@ -109,6 +109,17 @@ impl Grantor {
         let asker = self.askers.entry(peer).or_insert_with(new);
         if asker.claim.holder == claim.holder {
             asker.claim = Claim { has_won: claim.has_won && asker.is_granted, ..claim.clone() };
+        }
+    }
+
+    pub fn on_release(&mut self, cx: &mut Cx, peer: PeerId, taken: Taken) {
+        if let Some(Asker { key, claim, .. }) = self.askers.get(&peer)
+            && let Some(grant) = self.grants.get_mut(key)
+            && (grant.holder, grant.released) == (claim.holder, None)
+        {
+            grant.released = Some(taken);
+            self.unsaved.insert(*key);
+            self.save(cx);
         }
     }
 
@@ -217,6 +228,7 @@ fn next_grant(cx: &Cx, last: Option<Grant>, claim: &Claim, may_have_lease: bool)
     let new = |taken, is_contested| Grant {
         holder: claim.holder,
         before_votes: None,
+        released: None,
         taken,
         is_contested,
     };
@@ -224,8 +236,9 @@ fn next_grant(cx: &Cx, last: Option<Grant>, claim: &Claim, may_have_lease: bool)
         Some(last) if last.holder == claim.holder => last,
         Some(last) => {
             let ancestor = claim.ancestors.0.iter().find(|it| it.0 == last.holder.process);
-            let has_ended =
-                last.holder.socket == claim.holder.socket || ancestor.is_some_and(|it| it.1);
+            let has_ended = last.released.is_some()
+                || last.holder.socket == claim.holder.socket
+                || ancestor.is_some_and(|it| it.1);
             let said = claim.twin.filter(|it| it.0 == last.holder.process).map(|it| it.1);
             let lease = last.before_votes.map(|_| Lease::Used).or(said).unwrap_or(Lease::Kept);
             if may_have_lease && !has_ended && lease == Lease::Kept {
@@ -234,7 +247,7 @@ fn next_grant(cx: &Cx, last: Option<Grant>, claim: &Claim, may_have_lease: bool)
             let is_inherited = ancestor.is_some() && (has_ended || !cx.members.follows_clock());
             let more = match is_inherited || lease == Lease::Unused {
                 true => Taken::default(),
-                false => taken_by(cx, last, claim),
+                false => last.released.unwrap_or_else(|| taken_by(cx, last, claim)),
             };
             new(taken::union(last.taken, more), last.is_contested || ancestor.is_none())
         }
@@ -252,8 +265,7 @@ fn next_grant(cx: &Cx, last: Option<Grant>, claim: &Claim, may_have_lease: bool)
 
 /// What the `last` holder may have signed by the time of another's claim.
 fn taken_by(cx: &Cx, last: Grant, claim: &Claim) -> Taken {
-    // A guess may be too low. The highest slot is corrected once the chain has told one.
-    let present = if is_guessed(cx.members) { Slot::MAX } else { cx.members.slot() };
+    let present = taken::present(cx.members);
     let (present, none) = (Some(present.max(claim.slot)), Taken::default());
     match last.before_votes {
         _ if last.holder.socket == claim.holder.socket => Taken { lost_in: present, ..none },

@@ -17,11 +17,12 @@ pub(crate) struct Sampled {
     /// True if a witness has shown that the disk is old or emptied. Nobody's word alone can hold up any other disk.
     pub is_disk_stale: bool,
     lease_end: Time,
-    /// When a witness first said that another process has the key, and the last slot in which that can have signed.
-    held: Option<(Time, Slot)>,
-    /// The slots in which a witness first named an earlier holder: on another socket, and on this one.
-    replaced_in: Option<Slot>,
-    lost_in: Option<Slot>,
+    /// When a witness first said that another process has the key.
+    held_at: Option<Time>,
+    /// What witnesses have said of earlier holders.
+    taken: Taken,
+    /// The slot in which the first of them said so. No liar can take a later one.
+    first_in: Option<Slot>,
 }
 
 impl Sampled {
@@ -30,13 +31,15 @@ impl Sampled {
     }
 
     pub fn on_terms(&mut self, now: Time, members: &Membership, terms: Terms) {
-        let present = if is_guessed(members) { Slot::MAX } else { members.slot() };
+        let present = taken::present(members);
         match terms {
-            Terms::Held => _ = self.held.get_or_insert((now, present)),
-            Terms::Granted { taken, is_contested: true } => {
-                let is_lost = taken.lost_in >= taken.early_in.max(taken.until);
-                if is_lost { &mut self.lost_in } else { &mut self.replaced_in }
-                    .get_or_insert(present);
+            Terms::Held => self.held_at = self.held_at.or(Some(now)),
+            Terms::Granted { taken: said, is_contested: true } => {
+                self.first_in.get_or_insert(present);
+                let Taken { until, early_in, lost_in } = &mut self.taken;
+                *until = (*until).max(said.until.min(self.first_in));
+                *early_in = (*early_in).max(said.early_in.min(self.first_in));
+                *lost_in = (*lost_in).max(said.lost_in.min(self.first_in));
             }
             _ => {}
         }
@@ -47,18 +50,14 @@ impl Sampled {
         if has_evidence && !self.is_partitioned {
             self.lease_end = now + LEASE;
         }
-        let Taken { until, early_in, lost_in } = taken::corrected(
-            Taken {
-                until: self.held.map(|it| it.1),
-                early_in: self.replaced_in,
-                lost_in: self.lost_in,
-            },
-            members,
-        );
-        (self.replaced_in, self.lost_in) = (early_in, lost_in);
-        if let Some(((at, slot), corrected)) = self.held.as_mut().zip(until) {
-            *slot = if now - *at < REVOCATION { corrected.max(members.slot()) } else { corrected };
+        if self.held_at.is_some_and(|at| now - at < REVOCATION) {
+            let present = taken::present(members);
+            self.taken.early_in = self.taken.early_in.max(Some(present));
         }
+        if !is_guessed(members) {
+            self.first_in = self.first_in.min(Some(members.slot()));
+        }
+        self.taken = taken::corrected(self.taken, members);
     }
 
     pub fn has_lease(&self, now: Time) -> bool {
@@ -71,12 +70,10 @@ impl Sampled {
     }
 
     pub fn is_revoking(&self, now: Time) -> bool {
-        self.is_disk_stale && self.held.is_some_and(|(at, _)| now - at < REVOCATION)
+        self.is_disk_stale && self.held_at.is_some_and(|at| now - at < REVOCATION)
     }
 
     pub fn taken(&self) -> Taken {
-        let early_in = self.replaced_in.max(self.held.map(|it| it.1));
-        let taken = Taken { until: None, early_in, lost_in: self.lost_in };
-        if self.is_disk_stale { taken } else { Taken::default() }
+        if self.is_disk_stale { self.taken } else { Taken::default() }
     }
 }

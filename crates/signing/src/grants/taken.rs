@@ -20,6 +20,11 @@ pub(crate) fn union(one: Taken, other: Taken) -> Taken {
     }
 }
 
+/// The slot until which a holder may have signed. A guess may be too low, so the highest slot stands in until it is [`corrected`].
+pub(crate) fn present(members: &Membership) -> Slot {
+    if is_guessed(members) { Slot::MAX } else { members.slot() }
+}
+
 /// Puts the current slot in the place of false ones, which would keep the key from signing for good.
 pub(crate) fn corrected(taken: Taken, members: &Membership) -> Taken {
     let [until, early_in, lost_in] = [taken.until, taken.early_in, taken.lost_in].map(|slot| {

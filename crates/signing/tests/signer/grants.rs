@@ -344,3 +344,29 @@ fn validators_that_all_have_spares_go_on_after_an_outage_or_a_restart_of_all() {
         assert!(net.signs(10), "{have_restarted}");
     }
 }
+
+#[test]
+fn after_a_clean_stop_a_new_host_waits_for_nothing_and_loses_only_what_was_signed() {
+    let mut net = running();
+    net.nodes[0].begin_signing(net.now, 10);
+    net.begin(11);
+    net.stop(0);
+    net.wipe(0);
+    net.nodes[0] = net.process(0);
+    net.begin(11);
+    net.link(0, 1..3);
+    net.run(4.0);
+    assert_eq!([net.signs(10), net.signs(11)], [false, true]);
+}
+
+#[test]
+#[should_panic(expected = "it loses its turn")]
+fn known_issue_a_key_with_a_spare_keeps_a_told_slot_that_begins_in_an_outage() {
+    let (mut net, _) = pair(4, 4, false);
+    unlink(&mut net, 1..4);
+    net.begin(11);
+    net.run(10.0);
+    let Node { signer, members, .. } = &net.nodes[0];
+    assert_eq!(signer.is_used(members, 11), !net.signs(11));
+    assert!(net.signs(11), "it loses its turn");
+}

@@ -3,10 +3,14 @@
 use super::*;
 
 #[test]
-#[should_panic(expected = "it would sign again")]
-fn known_issue_w2_with_told_slots_a_wiped_node_refuses_a_slot_whose_only_witness_is_away() {
+fn with_told_slots_a_wiped_node_refuses_a_slot_whose_only_witness_is_away() {
     let mut net = Net::with(4, 4, false);
+    // The first process could sign only once it had asked.
+    net.link(0, 2..4);
+    net.run(4.0);
+    assert!(net.signs(10));
     net.show(10, [3]);
+    net.wipe(0);
     net.link(0, 1..3);
     net.run(4.0);
     assert!(!net.signs(10), "it would sign again");
@@ -77,4 +81,24 @@ fn a_flood_of_strangers_headers_takes_no_turn_from_a_validator() {
     net.link(0, 1..4);
     net.run(0.25);
     assert!(net.signs(9000));
+}
+
+#[test]
+#[should_panic(expected = "both would sign")]
+fn known_issue_a_sole_validators_twin_does_not_sign_beside_it() {
+    let mut net = Net::new(1);
+    let twin = net.process(0);
+    assert!(!(net.signs(10) && twin.may_sign(net.now, 10).is_ok()), "both would sign");
+}
+
+#[test]
+#[should_panic(expected = "both would sign")]
+fn known_issue_twins_do_not_both_sign_if_one_has_two_thirds_from_peers_behind_nat() {
+    let sides = [1..3, 3..6].map(|peers| {
+        let mut net = Net::with(6, 3, true);
+        net.link(0, peers);
+        net.run(30.0);
+        net.signs(20)
+    });
+    assert!(sides != [true; 2], "both would sign");
 }

@@ -131,6 +131,12 @@ impl Net {
         self.nodes[index] = self.configured(index, |config| config.socket = socket);
     }
 
+    fn stop(&mut self, index: usize) {
+        let Node { signer, members, .. } = &mut self.nodes[index];
+        signer.on_stopping(self.now, members);
+        self.deliver(index);
+    }
+
     /// Starts a node again with its grants and its gap.
     fn restart(&mut self, index: usize) {
         let last = self.nodes[index].clone();

@@ -75,9 +75,8 @@ fn a_clean_stop_keeps_the_next_turn_although_a_witness_is_silent() {
         net.link(0, 1..3);
         net.run(4.0);
         net.begin(stopped_in);
-        let Node { signer, members, grants, .. } = &mut net.nodes[0];
         if is_clean {
-            *grants = signer.final_grants(members);
+            net.stop(0);
         }
         net.restart(0);
         net.link(0, 1..3);

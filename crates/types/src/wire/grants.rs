@@ -117,6 +117,8 @@ wire_struct! {
         pub holder: Holder,
         /// What the holder may have signed without votes. Absent while it needs none.
         pub before_votes: Option<Taken>,
+        /// What the holder said that it had signed, if it has stopped and given the key back.
+        pub released: Option<Taken>,
         /// What the holder must not sign.
         pub taken: Taken,
         /// True if an earlier holder may still have other validators' grants.

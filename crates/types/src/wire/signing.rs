@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use swell_codec::Commitment;
 
-use super::grants::{Claim, Lease, Terms};
+use super::grants::{Claim, Lease, Taken, Terms};
 use super::primitives::Into;
 use super::{Control, Field, List, Malformed, wire_enum, wire_struct};
 use crate::{ChainId, Header, PublicKey, SecretKey, Signature, Slot};
@@ -35,6 +35,8 @@ wire_enum! {
         7 => Claim { claim: Claim },
         /// Says what this link's next `Answer` or `GapAnswer` grants.
         8 => Terms { terms: Terms },
+        /// The sender stops, and gives its key back. It may have signed these slots.
+        9 => Release { taken: Taken },
     }
 }
 
@@ -54,7 +56,7 @@ impl Signing {
         match self {
             Self::Ask { .. } | Self::Answer { .. } | Self::SignedAnswer { .. } => 1,
             Self::GapAnswer { .. } | Self::SignedGapAnswer { .. } => 1,
-            Self::Claim { .. } | Self::Terms { .. } => 1,
+            Self::Claim { .. } | Self::Terms { .. } | Self::Release { .. } => 1,
             Self::AskFor { .. } => 2,
             Self::Relay { .. } => 4,
         }

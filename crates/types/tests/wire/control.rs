@@ -124,6 +124,7 @@ fn signings(header: Header) -> Vec<(&'static str, Control)> {
         ),
         ("Signing::Claim", Signing::Claim { claim }),
         ("Signing::Terms", Signing::Terms { terms: Terms::Granted { taken, is_contested: true } }),
+        ("Signing::Release", Signing::Release { taken }),
         ("Signing::GapAnswer", Signing::GapAnswer { testimony: testimony.clone(), missed: 300 }),
         (
             "Signing::SignedGapAnswer",

@@ -84,9 +84,7 @@ impl Running<'_> {
 
     /// Says goodbye to every peer.
     pub fn stop(&mut self) {
-        if let Some(file) = self.process.engine.swarm().final_grants() {
-            self.parts.disk.save_grants(file);
-        }
+        turn::stop(self);
         self.process.transport.close_all();
         self.flush();
         while let Some(overhead) = self.poll_overhead() {
