@@ -182,6 +182,12 @@ fn an_emptied_node_among_a_thousand_opens_about_as_many_links_as_any_other() {
 
 #[test]
 #[ignore = "long: .ci/run runs it"]
+fn drains_and_wipes_across_partitions_lose_nothing_among_a_thousand() {
+    run(shipped("partitions-among-1000")).holds(&["P2c", "P5d", "P5e", "P5f"]);
+}
+
+#[test]
+#[ignore = "long: .ci/run runs it"]
 fn an_emptied_node_that_dials_everybody_is_caught() {
     let rest = "[blocks]
         list = [{ slot = 0, size_mb = 0.01, proposer = 1 }]
