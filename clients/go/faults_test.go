@@ -1,6 +1,7 @@
 package swell
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -130,5 +131,23 @@ func TestACancelledStreamDoesNotWaitToCloseItsSource(t *testing.T) {
 	}
 	if limit.Err() != nil {
 		t.Fatal("the stream waited for its source")
+	}
+}
+
+func TestAFailedStreamLeavesItsBufferAloneOnceItHasReturned(t *testing.T) {
+	client := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		io.CopyN(io.Discard, r.Body, 100_000)
+		w.Header().Set("Connection", "close")
+		w.WriteHeader(http.StatusConflict)
+	})
+	block := make([]byte, 30_000_000)
+	for range 50 {
+		buffer := bytes.NewBuffer(block)
+		client.Stream(t.Context(), 1, buffer, 0)
+		left := buffer.Len()
+		time.Sleep(5 * time.Millisecond)
+		if buffer.Len() != left {
+			t.Fatalf("%d bytes were read afterwards", left-buffer.Len())
+		}
 	}
 }

@@ -33,7 +33,7 @@ type StreamEnd struct {
 // Stream publishes the block that it reads, and sends each part on as it comes. With a wait above zero it
 // returns once the block is dispersed. This call is never repeated: after an error, the slot may have no block.
 // It reads nothing before it has reached the node, and closes a block that is an [io.Closer]. After an error, one Read
-// of the block, and its Close, may still be under way.
+// of a block that is not in memory, and its Close, may still be under way.
 func (c *Client) Stream(ctx context.Context, slot uint64, block io.Reader, wait time.Duration) (answer Published, err error) {
 	address := fmt.Sprintf("%s/v1/slots/%d/stream", c.url, slot)
 	if wait > 0 {
@@ -41,7 +41,6 @@ func (c *Client) Stream(ctx context.Context, slot uint64, block io.Reader, wait 
 	}
 	// net/http waits for a Read of the body, whatever else happens. A pipe's Read can be ended.
 	body, feed := io.Pipe()
-	defer body.Close()
 	if closer, ok := block.(io.Closer); ok {
 		defer func() {
 			if err == nil {
@@ -59,12 +58,24 @@ func (c *Client) Stream(ctx context.Context, slot uint64, block io.Reader, wait 
 	case *bytes.Reader, *bytes.Buffer, *strings.Reader:
 		length = int64(block.(interface{ Len() int }).Len())
 	}
-	start := sync.OnceFunc(func() {
-		go func() {
-			_, err := io.Copy(feed, block)
-			feed.CloseWithError(err)
-		}()
-	})
+	var once sync.Once
+	copied := make(chan struct{})
+	start := func() {
+		once.Do(func() {
+			go func() {
+				defer close(copied)
+				_, err := io.Copy(feed, block)
+				feed.CloseWithError(err)
+			}()
+		})
+	}
+	defer func() {
+		body.Close()
+		once.Do(func() { close(copied) })
+		if length > 0 {
+			<-copied // A block in memory never makes a Read wait.
+		}
+	}()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ctx = watch(ctx, func(cause error) { feed.CloseWithError(cause) })

@@ -9,7 +9,7 @@ from http.client import HTTPConnection, HTTPException, HTTPResponse, IncompleteR
 from typing import Any, Self, cast
 from urllib.parse import urlencode
 
-from ._http import RETRY_PAUSE_S, Path, Refused, Transport, insist, is_transient
+from ._http import RETRY_PAUSE_S, Path, Refused, Transport, insist, is_transient, parts_of
 from ._types import (
     Chunk,
     Custody,
@@ -113,7 +113,7 @@ class Swell:
         query = f"?wait=dispersed&timeout_ms={timeout_ms}" if dispersed else ""
         with closing(self._transport.connection()) as connection:
             path, begin = f"/v1/slots/{slot}/stream{query}", self._transport.begin
-            answer = begin(connection, "POST", path, iter(parts), {}, timeout_ms / 1000).read()
+            answer = begin(connection, "POST", path, parts_of(parts), {}, timeout_ms / 1000).read()
         return cast(Published, json.loads(answer))
 
     def read_stream(

@@ -5,7 +5,7 @@ import os
 import socket
 import ssl
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from itertools import chain
@@ -98,6 +98,12 @@ def send_part(sock: socket.socket, response: HTTPResponse, part: bytes) -> bool:
     finally:
         sock.settimeout(timeout_s)
     return True
+
+
+def parts_of(source: Iterable[bytes]) -> Iterator[bytes]:
+    """Reads a file or pipe as its bytes come. Iterating over one would give its lines."""
+    read = getattr(source, "read1", getattr(source, "read", None))
+    return iter(source) if read is None else iter(lambda: read(1 << 16), b"")
 
 
 def send_parts(sock: socket.socket, parts: Iterator[bytes]) -> HTTPResponse:

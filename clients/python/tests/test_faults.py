@@ -83,3 +83,11 @@ class Faults(unittest.TestCase):
         streams = [event % (b"wanted", 1) + event % (b"lagged", 1), event % (b"lagged", 5)]
         events = self.serve(lambda _: answer(streams.pop(0))).follow()
         self.assertEqual([it["id"] for it in itertools.islice(events, 2)], ["a-1", "a-5"])
+
+    def test_a_file_is_sent_as_it_comes_and_not_line_by_line(self):
+        node = self.serve(lambda it: answer(b"%d" % int(it.rfile.readline(), 16)), closes=True)
+        reader, writer = os.pipe()
+        os.write(writer, b"a\n" * 1000)
+        threading.Timer(1, os.close, [writer]).start()
+        with open(reader, "rb") as pipe:
+            self.assertEqual(node.stream(1, pipe), 2000)
