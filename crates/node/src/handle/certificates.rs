@@ -13,9 +13,9 @@ use swell_protocol::{
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use super::Node;
 use super::get::RENEWAL;
 use super::jobs::{permit, run_blocking};
+use super::{GRACE, Node};
 use crate::clock::MAX_TIMEOUT;
 use crate::driver::Driver;
 use crate::error::Error;
@@ -108,8 +108,19 @@ impl Node {
         timeout: Duration,
     ) -> Result<AnyCertificate, Error> {
         let deadline = Instant::now() + timeout.min(MAX_TIMEOUT);
-        while wanted.1.is_none()
-            && let Err(error) = self.await_lists(Subject::Root(wanted.0)).await
+        let (root, place) = wanted;
+        let subject = place.map_or(Subject::Root(root), |(slot, _)| Subject::Slot(slot));
+        let is_known = move |driver: &mut Driver| {
+            place
+                .and_then(|(slot, proposer)| driver.swarm().header_in(slot, root, proposer))
+                .is_some()
+        };
+        let lists = async || {
+            let read = timeout_at(deadline + GRACE, self.await_lists(subject)).await;
+            read.unwrap_or(Err(Error::CatchingUp))
+        };
+        while !self.ask(is_known).await?
+            && let Err(error) = lists().await
         {
             if !error.is_transient() || Instant::now() >= deadline {
                 return Err(error);

@@ -131,3 +131,18 @@ async fn a_node_denies_nothing_while_a_set_from_before_its_first_is_retained() {
     }
     assert_eq!(header_of(&nodes[4], unknown).await, None);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leaver_that_is_asked_for_a_certificate_denies_no_header() {
+    let cluster = Cluster::new(5);
+    let (nodes, next) = (cluster.start().await, Cluster::set(1, &cluster.validators[..4]));
+    for node in &nodes {
+        node.set_validators(next.clone()).await.unwrap();
+    }
+    for slot in 1..12 {
+        advance(&nodes, slot).await;
+        let block = certified(&nodes[slot as usize % 4], slot).await.header().id();
+        let answer = nodes[4].certificate_of(block, Threshold::OneThird, Default::default()).await;
+        assert!(!matches!(answer, Err(Error::NoHeader)), "slot {slot}");
+    }
+}
