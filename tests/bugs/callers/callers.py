@@ -9,7 +9,7 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "connectors"))
-from cluster import PORT, Cluster, conclude, cut_off, go_program, until, wait  # noqa: E402, F401
+from cluster import PORT, Cluster, Refused, conclude, cut_off, go_program, wait  # noqa: E402, F401
 
 
 def give_set(net, nodes, first_slot, members, **turns):
