@@ -1,4 +1,4 @@
-"""Lends the rig of ../drains to the scripts beside this file, and has the steps that they share."""
+"""Lends the rigs of other folders to the scripts beside this file, and has their shared steps."""
 
 import sys
 from pathlib import Path
