@@ -3,8 +3,11 @@
 import sys
 from pathlib import Path
 
-sys.path += [str(Path(__file__).resolve().parents[1] / it) for it in ("drains", "procedures")]
+sys.path += [
+    str(Path(__file__).resolve().parents[1] / it) for it in ("drains", "procedures", "store")
+]
 
+import disks
 from network import PORT, run
 from rig import Network, add_spare, conclude, drains, stands_by, until, walk
 
@@ -13,6 +16,7 @@ __all__ = [
     "Network",
     "add_spare",
     "conclude",
+    "disks",
     "drains",
     "gives",
     "replace_disk",
