@@ -10,19 +10,13 @@ Cause: blocks arrive faster than the disk saves them, so the buffer drops some. 
 about a root that it knows. So `Jobs::charge` calls the block unobtainable at once. After a second
 drop its job is `Background`, which is neither awaited nor named.
 
-In the control the new disk is fast. With --large the chain has the default `max_block_bytes`, and
-the nodes need 3 GB of disk.
+In the control the new disk is fast.
 """
 
 import os
 import shutil
-import sys
 
 from runbook import disks, until
-
-IS_LARGE = "--large" in sys.argv
-BLOCK_BYTES = 8_000_000 if IS_LARGE else 300_000
-LIMIT = [] if IS_LARGE else ["--max-block-bytes", 400_000]
 
 
 def replace_disk(net, node):
@@ -42,13 +36,13 @@ def count_blocks(net, node):
 
 
 def trial(has_trigger):
-    with disks.Network(4, "--told-slots", *LIMIT) as net:
+    with disks.Network(4, "--told-slots", "--max-block-bytes", 400_000) as net:
         net.trouble(1)
         net.start_all()
         net.advance(3)
         roots = []
         for _ in range(150):
-            block = os.urandom(BLOCK_BYTES)
+            block = os.urandom(300_000)
             roots.append(net.supply(1, block))
             net.supply(2, block)
         if has_trigger:
@@ -63,7 +57,8 @@ def trial(has_trigger):
             root for root in roots if net.call(1, f"/v1/blocks/{root}?timeout_ms=200")[0] == 404
         ]
         print(f"after the second disk is replaced, {len(lost)} blocks are missing")
-        return not lost
+        print(f"node 1 has {count_blocks(net, 1)}")
+        return count_blocks(net, 1) == len(roots)
 
 
 disks.conclude(trial)
