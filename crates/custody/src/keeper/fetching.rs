@@ -32,7 +32,10 @@ impl Keeper {
         let slot = need.as_ref().and_then(|need| Some(need.header?.slot));
         let is_live = slot.is_some_and(|slot| slot >= *cx.members.live_slots().start());
         let is_saving = self.saving.buffer.get(root).is_some() || self.saving.writes.has(root);
-        self.jobs.set(root, need, if is_live { cx.now + LIVE_GRACE } else { cx.now }, is_saving);
+        let from = if is_live { cx.now + LIVE_GRACE } else { cx.now };
+        if self.jobs.set(root, need, from, is_saving) {
+            self.locator.forget(root);
+        }
     }
 
     /// What is owed of a root, minus what is held.

@@ -56,8 +56,8 @@ pub struct Jobs {
     wasted: BTreeMap<PeerId, Duration>,
     /// The time since any awaited job last gained. Fetches share links, so none is given up while another gains.
     idle: Duration,
-    /// Awaited roots that have arrived, and are not yet synced.
-    unsynced: BTreeSet<Root>,
+    /// The roots that were awaited or unobtainable, and have arrived. They count as before until they are synced.
+    unsynced: BTreeMap<Root, Wait>,
     /// For each peer that has offered blocks, the fetches of those that have failed since one succeeded.
     failed_offers: BTreeMap<PeerId, u32>,
     /// True if a round was reading lists at the last [`want_listers`](Self::want_listers).
@@ -68,16 +68,19 @@ pub struct Jobs {
 
 impl Jobs {
     /// Records what is missing of a root. A new job begins no earlier than `from`.
-    pub fn set(&mut self, root: Root, need: Option<Need>, from: Time, is_saving: bool) {
-        let was_awaited = self.unsynced.remove(&root)
-            || self.all.get(root).is_some_and(|job| job.wait == Wait::Awaited);
-        self.unsynced.extend((was_awaited && is_saving).then_some(root));
+    /// Returns true if the root had arrived, and must be fetched again since the buffer had no room for it.
+    pub fn set(&mut self, root: Root, need: Option<Need>, from: Time, is_saving: bool) -> bool {
+        let waits = [self.unsynced.remove(&root), self.all.get(root).map(|job| job.wait)];
+        let earlier =
+            [Wait::Awaited, Wait::Unobtainable].into_iter().find(|&it| waits.contains(&Some(it)));
+        self.unsynced.extend(earlier.filter(|_| is_saving).map(|wait| (root, wait)));
         match (need, self.all.get(root)) {
             (Some(need), Some(job)) if need == job.need => {}
             (Some(need), Some(_)) => _ = self.all.edit(root, |job| job.need = need),
             (Some(need), None) => {
-                let wait = if was_awaited { Wait::Awaited } else { Wait::Background };
+                let wait = if earlier.is_some() { Wait::Awaited } else { Wait::Background };
                 self.all.insert(root, Box::new(Job::new(need, wait, from)));
+                return earlier.is_some();
             }
             (None, Some(_)) => {
                 self.all.remove(root);
@@ -85,6 +88,11 @@ impl Jobs {
             }
             (None, None) => {}
         }
+        false
+    }
+
+    fn unsynced(&self, wait: Wait) -> impl Iterator<Item = Root> {
+        self.unsynced.iter().filter(move |it| *it.1 == wait).map(|it| *it.0)
     }
 
     /// Makes readiness wait for a root, unless it has proved unobtainable.
@@ -434,7 +442,7 @@ impl Jobs {
     }
 
     pub fn awaited(&self) -> impl Iterator<Item = Root> {
-        self.all.with(Wait::Awaited).chain(self.unsynced.iter().copied())
+        self.all.with(Wait::Awaited).chain(self.unsynced(Wait::Awaited))
     }
 
     /// True if a peer has listed this root, and repair has not given it up.
@@ -450,7 +458,8 @@ impl Jobs {
     }
 
     pub fn unobtainable(&self) -> impl Iterator<Item = Root> {
-        self.all.with(Wait::Unobtainable).chain(self.untaken.iter().copied())
+        let arrived = self.unsynced(Wait::Unobtainable).filter(|&it| self.all.get(it).is_none());
+        self.all.with(Wait::Unobtainable).chain(arrived).chain(self.untaken.iter().copied())
     }
 
     /// The number of roots that are to be fetched. It leaves out live blocks that are still arriving.

@@ -59,6 +59,11 @@ impl Locator {
         }
     }
 
+    /// Has every validator asked about a root once more.
+    pub fn forget(&mut self, root: Root) {
+        self.known.remove(&root);
+    }
+
     /// A peer that was away may have come back with other blocks, so it is asked again.
     pub fn on_link_up(&mut self, peer: PeerId) {
         self.visits.entry(peer).and_modify(|it| (it.answered, it.question) = (0, None));

@@ -154,3 +154,37 @@ fn a_keeper_that_cannot_read_its_records_does_not_say_that_it_has_none() {
     tell(&mut net, crate::DiskNews::PinsUnread(false));
     assert_ready_with(&mut net, &[root]);
 }
+
+#[test]
+fn a_slow_new_disk_is_ready_only_with_the_supplies_that_its_buffer_has_dropped() {
+    let mut net = Net::new(4, 0, |config| config.max_block_bytes = 400_000);
+    let roots = Vec::from_iter((0..150).map(|_| net.block(300_000)));
+    for &root in &roots {
+        (0..2).for_each(|node| net.supply(node, root).unwrap());
+    }
+    net.run(10);
+    net.wipe(0);
+    for _ in 0..200 {
+        if !is_ready(&net, 0) {
+            net.step_disk(0);
+            net.run_until(1, |net| is_ready(net, 0));
+            assert_eq!(net.keeper(0).unobtainable().len(), 0);
+        }
+    }
+    assert!(is_ready(&net, 0) && roots.iter().all(|&root| net.hold([0], root)));
+}
+
+#[test]
+fn an_unobtainable_supply_stays_named_until_it_is_synced() {
+    let mut net = Net::new(4, 0, by_default);
+    let root = confirmed(&mut net, 1);
+    net.stop(1);
+    net.wipe(0);
+    net.wait_until_ready(0);
+    net.nodes[0].stalled_jobs = Some(Vec::new());
+    net.start(1);
+    net.run(60);
+    assert_eq!(net.keeper(0).unobtainable(), [root]);
+    net.release(0);
+    assert!(net.hold([0], root) && net.keeper(0).unobtainable().is_empty());
+}
