@@ -9,6 +9,7 @@ use rand_chacha::ChaCha12Rng;
 use swell_codec::Root;
 use swell_types::seam::{Command, Links, Report, Standing};
 use swell_types::wire::Control;
+use swell_types::wire::grants::{Holder, Terms};
 use swell_types::wire::signing::{Continuity, Signing, Testimony};
 use swell_types::{
     Checked, ClaimKey, Config, FollowerId, Header, Membership, PeerId, PublishError, Slot, Span,
@@ -21,7 +22,7 @@ use crate::grants::grantor::GrantNews;
 use crate::inquiry::Inquiry;
 use crate::slots::{coming_turns, could_sign, is_guessed, near_turns};
 use crate::start::Start;
-use crate::twins::{self, Echoes, Heartbeat, LEASE, LONGEST_PAUSE, TAKEOVER_SILENCE};
+use crate::twins::{Echoes, Heartbeat, LEASE, LONGEST_PAUSE, TAKEOVER_SILENCE};
 use crate::witness::Witness;
 use crate::{Cx, Output};
 
@@ -88,7 +89,8 @@ impl Signer {
     pub fn new(config: Config, members: &Membership, now: Time) -> Self {
         let mut rng = ChaCha12Rng::from_seed(blake3::derive_key("swell 1 signer", &config.seed));
         let (random, process): ([u8; 16], [u8; 16]) = (rng.random(), rng.random());
-        let claimant = Claimant::new(twins::id_of(process), &config);
+        let claimant = Claimant::new(Holder::of_nonce(process).process, &config);
+        let process = claimant.holder.nonce(process);
         let nonce = claimant.holder.nonce(random);
         let state = match config.upstreams.is_empty() {
             true => State::Inquiring(Inquiry::new(now, members, nonce).into()),
@@ -362,7 +364,12 @@ impl Signer {
         match message {
             Signing::Ask { nonce } => self.witness.on_ask(cx, peer, *nonce),
             Signing::Claim { claim } => self.witness.grantor.on_claim(cx, peer, claim),
-            Signing::Terms { terms } => self.grants.on_terms(now, members, peer, *terms),
+            Signing::Terms { terms } => {
+                if let Terms::Held { holder } = *terms {
+                    self.claimant.on_held(now, holder);
+                }
+                self.grants.on_terms(now, members, peer, *terms);
+            }
             Signing::Release { taken } => self.witness.grantor.on_release(cx, peer, *taken),
             Signing::AskFor { nonce, subject } => {
                 self.witness.on_ask_for(cx, peer, *subject, *nonce);

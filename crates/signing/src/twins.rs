@@ -16,7 +16,6 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use swell_types::Time;
 use swell_types::seam::Links;
-use swell_types::wire::grants::ProcessId;
 use swell_types::wire::signing::{Moment, Presence, Rank};
 
 use crate::Cx;
@@ -87,11 +86,6 @@ impl Echoes {
         // Any of them may be lost, and the peers' allowances do not pay for a reply to each.
         count <= FIRST_ECHOES || count.is_multiple_of(ECHO_INTERVAL)
     }
-}
-
-/// What grants call the process that beacons call so.
-pub(crate) fn id_of(process: [u8; 16]) -> ProcessId {
-    *process.first_chunk().expect("it is the shorter")
 }
 
 /// True if this beacon is another process's, and answers one of `process`'s.

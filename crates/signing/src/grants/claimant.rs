@@ -6,7 +6,7 @@ use swell_types::wire::List;
 use swell_types::wire::grants::{
     Claim, GrantFile, Holder, Lease, MAX_ANCESTORS, Place, ProcessId, Taken,
 };
-use swell_types::{Config, PeerId, Slot};
+use swell_types::{Config, PeerId, Slot, Time};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Claimant {
@@ -20,6 +20,10 @@ pub(crate) struct Claimant {
     pub needs_votes: bool,
     /// The last twin to say that it needs votes too.
     pub twin: Option<(ProcessId, Lease)>,
+    /// The holder whose lease this process waits out, and when it first heard of that.
+    awaited: Option<(Holder, Time)>,
+    /// Such a holder, once a twin has answered from its socket.
+    ended: Option<ProcessId>,
     /// True while a twin of this disk's last process may have signed the current slot.
     pub had_twin: bool,
     /// The last slot that this process or an ancestor has begun to sign.
@@ -39,6 +43,8 @@ impl Claimant {
             is_heir: false,
             needs_votes: false,
             twin: None,
+            awaited: None,
+            ended: None,
             had_twin: false,
             last_used: config.last_signed,
             told: BTreeSet::new(),
@@ -69,15 +75,26 @@ impl Claimant {
         own.iter().chain(&self.ancestors).copied().take(MAX_ANCESTORS).collect()
     }
 
-    /// A twin has answered one of this process's beacons. If this disk is a copy of the twin's, it is out of date.
-    pub fn on_twin(&mut self, twin: ProcessId, lease: Lease) {
-        let before = (self.needs_votes, self.twin, self.ancestors.len());
-        self.ancestors.retain(|it| it.0 != twin);
+    /// A validator has said that another process has the key.
+    pub fn on_held(&mut self, now: Time, holder: Holder) {
+        self.awaited = self.awaited.filter(|it| it.0 == holder).or(Some((holder, now)));
+    }
+
+    /// A twin has answered a beacon that this process `sent_at` that time. If this disk is a copy of the twin's, it is out of date.
+    pub fn on_twin(&mut self, twin: Holder, lease: Lease, sent_at: Time) {
+        let before = (self.needs_votes, self.twin, self.ended, self.ancestors.len());
+        self.ancestors.retain(|it| it.0 != twin.process);
         self.needs_votes = true;
         if lease != Lease::Kept {
-            self.twin = Some((twin, lease));
+            self.twin = Some((twin.process, lease));
         }
-        if before != (true, self.twin, self.ancestors.len()) {
+        if let Some((holder, _)) = self.awaited.filter(|&(_, since)| since < sent_at)
+            && holder.socket == twin.socket
+            && holder.process != twin.process
+        {
+            self.ended = Some(holder.process);
+        }
+        if before != (true, self.twin, self.ended, self.ancestors.len()) {
             self.told.clear();
         }
     }
@@ -126,13 +143,14 @@ impl Claimant {
         self.told.insert(peer);
         // This process has the directory's lock.
         let ancestors = self.ancestors.iter().map(|&(id, place)| (id, place == self.directory));
+        let ended = self.ended.filter(|&id| self.awaited.is_some_and(|it| it.0.process == id));
         Claim {
             holder: self.holder,
             slot,
             ancestors: List(ancestors.collect()),
             needs_votes: self.needs_votes,
             has_signed_early: self.last_used > Some(slot),
-            twin: self.twin,
+            twin: ended.map(|it| (it, Lease::Used)).or(self.twin),
             had_twin: self.had_twin,
             has_won,
         }

@@ -157,7 +157,7 @@ impl Grantor {
         }
         let left_at = self.left_at.get(key).copied().unwrap_or(self.started_at);
         let Some(grant) = next_grant(cx, last, claim, cx.now - left_at < REVOCATION) else {
-            return Some(Terms::Held);
+            return last.map(|it| Terms::Held { holder: it.holder });
         };
         let is_moved = last.is_some_and(|it| it.holder.socket != grant.holder.socket);
         let needed = match grant.is_contested && is_moved {
@@ -175,8 +175,12 @@ impl Grantor {
         }
         // Once a process is the holder, all changes only loosen the grant, and may be forgotten.
         *is_granted |= !self.saving.iter().chain([&self.unsaved]).any(|it| it.contains(key));
-        let Grant { taken, is_contested, .. } = grant;
-        Some(if *is_granted { Terms::Granted { taken, is_contested } } else { Terms::Unsaved })
+        let Grant { taken, is_contested, follows_lease, .. } = grant;
+        Some(match *is_granted {
+            false => Terms::Unsaved,
+            true if is_contested && !follows_lease => Terms::Passed { taken },
+            true => Terms::Granted { taken, is_contested },
+        })
     }
 
     /// Gives the disk the file, if that has changed and the last is synced.
@@ -225,7 +229,8 @@ fn first_claim(holder: Holder) -> Claim {
 
 /// The grant that a claim gets after the `last`, unless it must wait for a holder that `may_have_lease`.
 fn next_grant(cx: &Cx, last: Option<Grant>, claim: &Claim, may_have_lease: bool) -> Option<Grant> {
-    let new = |taken, is_contested| Grant {
+    let new = |taken, is_contested, follows_lease| Grant {
+        follows_lease,
         holder: claim.holder,
         before_votes: None,
         released: None,
@@ -244,21 +249,27 @@ fn next_grant(cx: &Cx, last: Option<Grant>, claim: &Claim, may_have_lease: bool)
             if may_have_lease && !has_ended && lease == Lease::Kept {
                 return None;
             }
+            let follows_lease = ancestor.is_none() && !has_ended && lease == Lease::Kept;
             let is_inherited = ancestor.is_some() && (has_ended || !cx.members.follows_clock());
             let more = match is_inherited || lease == Lease::Unused {
                 true => Taken::default(),
                 false => last.released.unwrap_or_else(|| taken_by(cx, last, claim)),
             };
-            new(taken::union(last.taken, more), last.is_contested || ancestor.is_none())
+            new(
+                taken::union(last.taken, more),
+                last.is_contested || ancestor.is_none(),
+                last.follows_lease || follows_lease,
+            )
         }
         // This node may have lost its disk.
-        None => new(Taken::default(), claim.had_twin),
+        None => new(Taken::default(), claim.had_twin, false),
     };
     if claim.needs_votes {
         let (until, early_in) = (Some(claim.slot), claim.has_signed_early.then_some(claim.slot));
         grant.before_votes.get_or_insert(Taken { until, early_in, lost_in: None });
     }
     grant.is_contested &= !claim.has_won;
+    grant.follows_lease &= !claim.has_won;
     grant.taken = taken::corrected(grant.taken, cx.members);
     Some(grant)
 }

@@ -59,7 +59,7 @@ pub(crate) struct Grants {
     /// Only an answer with this nonce begins a lease. Any other may have waited out a pause.
     nonce: [u8; 16],
     needs_votes: bool,
-    /// True if a twin may have the voters, and so the validators that it cannot dial do not count.
+    /// True if this process or the last has had a twin.
     needs_voters: bool,
     votes: Votes,
     pub sampled: Sampled,
@@ -75,7 +75,9 @@ pub(crate) struct Grants {
 #[derive(Clone, Copy, Debug)]
 struct Held {
     taken: Taken,
+    /// True if an earlier holder may have other validators' grants, and if those may be leases.
     is_contested: bool,
+    follows_lease: bool,
     lease_end: Time,
     /// True while the link lasts on which the lease began.
     is_renewed: bool,
@@ -172,10 +174,14 @@ impl Grants {
         };
         let passed = |peer| self.held.get(&peer).filter(|it| test(peer, it));
         let is_settled = |peer| passed(peer).is_some_and(|it| !it.is_contested);
-        let counts = |peer| is_settled(peer) && (!self.needs_voters || voters.includes(peer));
+        let has_passed = |peer| passed(peer).is_some();
+        // A twin needs only most of the voters to take the key from this disk's last process.
+        let may_lease =
+            || !(self.needs_votes || self.needs_voters && voters.is_majority(|it| !is_settled(it)));
         voters.is_majority(is_settled)
-            || (!self.needs_votes && voters.has_two_thirds(counts))
-            || voters.can_revoke(|peer| passed(peer).is_some())
+            || (may_lease() && voters.has_two_thirds(is_settled))
+            || voters.can_revoke(|peer| passed(peer).is_some_and(|it| !it.follows_lease))
+            || (voters.can_revoke(has_passed) && voters.leaves_no_quorum(has_passed))
     }
 
     /// This process has been paused or cut off, and now asks with this nonce. A twin may have taken its links.
@@ -212,10 +218,20 @@ impl Grants {
         self.forget_lapsed(now, members);
         let terms = self.terms.remove(&peer).unwrap_or_default();
         self.support.on_answer(now, peer, terms);
-        let Terms::Granted { taken, is_contested } = terms else { return };
+        let (taken, is_contested, follows_lease) = match terms {
+            Terms::Granted { taken, is_contested } => (taken, is_contested, is_contested),
+            Terms::Passed { taken } => (taken, true, false),
+            _ => return,
+        };
         self.votes.on_answer(peer, said, members);
         if self.needs_votes || said.nonce == self.nonce {
-            let held = Held { taken, is_contested, lease_end: now + LEASE, is_renewed: true };
+            let held = Held {
+                taken,
+                is_contested,
+                follows_lease,
+                lease_end: now + LEASE,
+                is_renewed: true,
+            };
             self.held.insert(peer, held);
         }
     }

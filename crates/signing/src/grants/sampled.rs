@@ -33,8 +33,8 @@ impl Sampled {
     pub fn on_terms(&mut self, now: Time, members: &Membership, terms: Terms) {
         let present = taken::present(members);
         match terms {
-            Terms::Held => self.held_at = self.held_at.or(Some(now)),
-            Terms::Granted { taken: said, is_contested: true } => {
+            Terms::Held { .. } => self.held_at = self.held_at.or(Some(now)),
+            Terms::Granted { taken: said, is_contested: true } | Terms::Passed { taken: said } => {
                 self.first_in.get_or_insert(present);
                 let Taken { until, early_in, lost_in } = &mut self.taken;
                 *until = (*until).max(said.until.min(self.first_in));

@@ -75,16 +75,26 @@ impl Voters {
     }
 
     /// True if these peers and the key have two thirds of the stake. Whatever its own stake, the key needs somebody.
+    /// A key with no address cannot link to others with none, and counts them all.
     pub fn has_two_thirds(&self, is_among: impl Fn(PeerId) -> bool) -> bool {
-        let all = quorum::validators(&self.epoch);
-        let mut others = all.filter(|&it| Some(it) != self.owner && is_among(it)).peekable();
-        others.peek().is_some()
-            && quorum::Weight::of(&self.epoch, others.chain(self.owner)).is_quorum()
+        let others = || quorum::validators(&self.epoch).filter(|&it| Some(it) != self.owner);
+        let is_owner_hidden = self.owner.is_some_and(|it| self.is_hidden(it));
+        let counted =
+            others().filter(|&it| is_among(it) || (is_owner_hidden && self.is_hidden(it)));
+        others().any(&is_among)
+            && quorum::Weight::of(&self.epoch, counted.chain(self.owner)).is_quorum()
     }
 
-    /// True if these peers are a majority, and the other voters cannot make up two thirds either.
+    fn is_hidden(&self, peer: PeerId) -> bool {
+        !self.includes(peer) && self.epoch.validator(peer).is_some_and(|it| it.address.is_none())
+    }
+
+    /// True if these peers are all the voters, or a majority that leaves no two thirds for another process.
     pub fn leaves_no_quorum(&self, is_among: impl Fn(PeerId) -> bool) -> bool {
-        self.is_majority(&is_among) && !self.has_two_thirds(|it| self.includes(it) && !is_among(it))
+        let may_count = |it| self.includes(it) || (self.is_hidden(it) && !self.are_of_large_set());
+        self.peers().all(&is_among)
+            || (self.is_majority(&is_among)
+                && !self.has_two_thirds(|it| may_count(it) && !is_among(it)))
     }
 
     /// True if these peers can take the key from its holder. They need over two thirds of the weight, counting the

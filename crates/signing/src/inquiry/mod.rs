@@ -8,16 +8,17 @@
 //! - A large set's [sample](Quorum) can pass with half of the stake, so all signers may be among the rest. It ends
 //!   the wait, but the node also refuses every slot that it could have signed before the inquiry began. If one
 //!   of those is its turn, it goes on asking.
-//! - With fewer, the node waits for a few seconds, and then refuses those slots too.
+//! - With fewer, the node waits for a few seconds, and then refuses those slots too. It signs later ones only
+//!   if most of its [voters](Voters) have answered, since a twin may have the rest.
 //! - A set's only validator needs no answer.
 //!
 //! A witness with a [gap](Gap) counts once the chain has passed it. Until then it shows only how far the chain has come.
 
+mod answer;
 mod gap;
 mod questions;
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,6 +28,7 @@ use swell_types::seam::{Command, Links};
 use swell_types::wire::signing::{Continuity, MAX_SPANS, Testimony};
 use swell_types::{Epoch, IndexSet, Membership, PeerId, Slot, Time};
 
+use self::answer::Answer;
 use self::gap::Gap;
 use self::questions::Questions;
 use crate::Cx;
@@ -79,18 +81,6 @@ pub(crate) struct Inquiry {
     reported: Option<(usize, bool)>,
 }
 
-#[derive(Clone, Debug)]
-struct Answer {
-    /// The witness's slot in its first answer, and in its latest.
-    slots: [Slot; 2],
-    first_at: Time,
-    is_complete: bool,
-    gap: Option<Gap>,
-    has_seen_blocks: bool,
-    continuity: Continuity,
-    spans: Vec<RangeInclusive<Slot>>,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Wait {
     Running,
@@ -110,27 +100,6 @@ enum Verdict {
     Sampled(Quorum),
     /// Two thirds of the stake have answered.
     Complete,
-}
-
-impl Answer {
-    /// True if the answer counts towards a quorum.
-    fn counts(&self, members: &Membership) -> bool {
-        self.is_sound(members) && self.open_gap(members).is_none()
-    }
-
-    /// The witness's gap, unless the chain is known to have passed it.
-    fn open_gap(&self, members: &Membership) -> Option<Gap> {
-        self.gap.filter(|_| self.is_in_gap(members.slot()) || is_guessed(members))
-    }
-
-    fn is_in_gap(&self, slot: Slot) -> bool {
-        self.gap.is_some_and(|gap| slot <= gap.last)
-    }
-
-    /// A witness that is far ahead suggests that this node's slot is wrong.
-    fn is_sound(&self, members: &Membership) -> bool {
-        self.is_complete && self.slots[1] <= *members.live_slots().end()
-    }
 }
 
 impl Verdict {
@@ -394,6 +363,15 @@ impl Inquiry {
             }
     }
 
+    /// True if those who have answered leave no majority for a twin. A key with much stake needs only two
+    /// thirds, or it would stop while 30% are offline.
+    fn outweighs_twin(&self, quorum: &Quorum, members: &Membership) -> bool {
+        let answered = self.answers.keys().copied().chain(members.me()).map(|it| it.0).collect();
+        quorum::is_large(quorum.epoch())
+            || quorum.weight(&answered).is_quorum()
+            || Voters::of(&members.key(), quorum.epoch()).is_majority(|it| answered.contains(it.0))
+    }
+
     /// Brings the verdicts up to date, and asks the linked validators whose answers are still needed.
     /// A `turn` is one of this node's slots that needs an answer from every validator of its set.
     pub fn review(&mut self, cx: &mut Cx, has_seen_blocks: bool, turn: Option<Slot>) {
@@ -555,7 +533,9 @@ impl Inquiry {
             Some(slot?.max(end))
         });
         match slot {
-            Some(slot) if knows_start => Verdict::Partial(quorum, slot),
+            Some(slot) if knows_start && self.outweighs_twin(&quorum, members) => {
+                Verdict::Partial(quorum, slot)
+            }
             _ => Verdict::Unknown(quorum),
         }
     }

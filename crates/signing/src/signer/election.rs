@@ -1,5 +1,6 @@
 //! What the signer does about a twin's beacons. [`twins`] has the rules.
 
+use swell_types::wire::grants::Holder;
 use swell_types::wire::signing::{Beacon, Moment, Presence, Rank};
 use swell_types::{Membership, PeerId, Time};
 
@@ -34,16 +35,13 @@ impl Signer {
         }
         // Only an echo shows that a twin lives. Any peer could repeat a beacon of an earlier process.
         if let Some(twin) = twin.filter(|twin| twins::is_echo_of(twin, self.process)) {
-            self.claimant.on_twin(twins::id_of(twin.sent.process), twin.lease);
+            let sent_at = twin.echo.map_or(Time::ZERO, |echo| Time::from_nanos(echo.nanos));
+            self.claimant.on_twin(Holder::of_nonce(twin.sent.process), twin.lease, sent_at);
             let cx = cx!(self, now, members);
             self.grants.update_voters(cx);
-            let sent_at = twin.echo.map(|echo| Time::from_nanos(echo.nanos));
-            if twin.rank == Rank::Standby
-                && rank != Rank::Standby
-                && sent_at >= Some(self.inquired_at)
-            {
+            if twin.rank == Rank::Standby && rank != Rank::Standby && sent_at >= self.inquired_at {
                 let yielded_at = &mut self.grants.support.twin_yielded_at;
-                *yielded_at = sent_at.max(*yielded_at);
+                *yielded_at = Some(sent_at).max(*yielded_at);
             }
         }
         let gives_way = self.grants.gives_way(now);

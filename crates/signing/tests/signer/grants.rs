@@ -1,7 +1,7 @@
 //! A key passes from one process to the next only through its peers' synced grants.
 
 use swell_signing::{LEASE, REVOCATION};
-use swell_types::wire::grants::{Taken, Terms};
+use swell_types::wire::grants::{Holder, Taken, Terms};
 
 use super::gaps::{started, unlink};
 use super::takeovers::{pair, take_over};
@@ -158,7 +158,10 @@ fn no_grant_is_given_before_it_is_synced_or_while_the_file_is_unread() {
 fn a_liar_takes_no_turn_with_its_terms() {
     let taken = Taken { until: Some(Slot::MAX), ..Taken::default() };
     for size in [4, 300] {
-        for terms in [Terms::Held, Terms::Granted { taken, is_contested: true }] {
+        for terms in [
+            Terms::Held { holder: Holder::of_nonce([1; 16]) },
+            Terms::Granted { taken, is_contested: true },
+        ] {
             let mut net = Net::with(size, size, false);
             net.begin(10);
             net.link(0, 1..size);
@@ -369,4 +372,45 @@ fn known_issue_a_key_with_a_spare_keeps_a_told_slot_that_begins_in_an_outage() {
     let Node { signer, members, .. } = &net.nodes[0];
     assert_eq!(signer.is_used(members, 11), !net.signs(11));
     assert!(net.signs(11), "it loses its turn");
+}
+
+#[test]
+fn a_spare_waits_for_no_lease_of_a_process_whose_socket_another_has_taken() {
+    let mut net = running();
+    net.restart(0);
+    let (mut restarted, spare) = (net.nodes[0].clone(), net.process(0));
+    net.nodes[0] = spare;
+    net.begin(10);
+    net.link(0, 1..4);
+    net.run(1.0);
+    let beacon = twins::hear(&mut net.nodes[0], net.now, None);
+    let echo = twins::hear(&mut restarted, net.now, beacon);
+    twins::hear(&mut net.nodes[0], net.now, echo);
+    net.run(6.0);
+    net.begin(12);
+    net.run(1.0);
+    assert!(net.signs(12));
+}
+
+#[test]
+fn a_key_behind_nat_goes_on_with_few_voters_and_the_rest_cannot_take_it() {
+    let [mut few, mut rest] = [(); 2].map(|()| {
+        let mut net = Net::with(10, 6, true);
+        let mut validators = net.epoch.roster().validators().to_vec();
+        validators[0].address = None;
+        let (roster, turns) = (Roster::new(validators).unwrap(), Arc::new(Listed(vec![0])));
+        net.epoch = Epoch::first(0, roster, [0; 32], turns).into();
+        (0..10).for_each(|index| net.wipe(index));
+        net.link(0, 1..6);
+        net.run(10.0);
+        net
+    });
+    unlink(&mut few, 1..4);
+    let spare = rest.process(0);
+    take_over(&mut rest, spare, 1..4);
+    let signs = [few, rest].map(|mut net| {
+        net.run(60.0);
+        net.signs(20)
+    });
+    assert_eq!(signs, [true, false]);
 }

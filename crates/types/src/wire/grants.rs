@@ -90,8 +90,8 @@ wire_enum! {
     /// What an answer grants. An answer with no terms grants the key for every slot.
     #[derive(Copy)]
     pub enum Terms {
-        /// Nothing, since another process may still be signing.
-        0 => Held,
+        /// Nothing, since this other process may still be signing.
+        0 => Held { holder: Holder },
         /// Nothing, since the grant is not on the sender's disk.
         1 => Unsaved,
         /// The key, for all other slots. It is contested until the asker [has won](Claim::has_won).
@@ -100,6 +100,8 @@ wire_enum! {
         3 => Spare,
         /// Nothing, since the sender's own twin may have taken over.
         4 => InDoubt,
+        /// Like a contested `Granted`, but no earlier holder has a lease.
+        5 => Passed { taken: Taken },
     }
 }
 
@@ -123,6 +125,8 @@ wire_struct! {
         pub taken: Taken,
         /// True if an earlier holder may still have other validators' grants.
         pub is_contested: bool,
+        /// True if those may be leases.
+        pub follows_lease: bool,
     }
 }
 
