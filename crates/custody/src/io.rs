@@ -32,6 +32,8 @@ pub enum Input {
     Check,
     /// A client waits until lists since this time accept or rule out a header of this slot.
     Dispute(Slot, Time),
+    /// A client waits to hear from this proposer that it has no block for a closed slot.
+    AskProposer(Slot, swell_types::PublicKey),
     /// The chain hands over a block. [`Output::Supplied`] follows.
     Supply(Arc<Encoded>),
     /// Begin or cancel a drain.

@@ -1,5 +1,6 @@
 //! The facade: it passes each input to the parts that need it.
 
+mod closing;
 mod parts;
 mod replies;
 
@@ -13,7 +14,7 @@ use swell_codec::{Commitment, Root};
 use swell_types::quorum::Quorum;
 use swell_types::seam::{Links, Report};
 use swell_types::wire::repair::Slots;
-use swell_types::{Absence, Checked, Config, Header, Membership, PeerId, Slot, Time};
+use swell_types::{Absence, Checked, Config, Header, Membership, PeerId, PublicKey, Slot, Time};
 
 use self::parts::Parts;
 use crate::cx::{Cx, Env};
@@ -214,6 +215,17 @@ impl Custody {
     pub fn is_closed(&self, now: Time, members: &Membership, slot: Slot) -> bool {
         let passed_at = self.parts.monitor.passed_at(members, slot);
         self.keeper().is_closed(&self.env(now, members), slot, passed_at)
+    }
+
+    /// True if a proposer can bring no further block for a slot, and false if it is silent. That takes an [`Input::AskProposer`].
+    pub fn has_heard_proposer(
+        &self,
+        now: Time,
+        members: &Membership,
+        slot: Slot,
+        key: PublicKey,
+    ) -> Option<bool> {
+        self.parts.has_heard_proposer(&self.env(now, members), slot, key)
     }
 
     /// True if a past slot has a header that this node can neither accept nor rule out. An [`Input::Close`] may settle that.

@@ -7,6 +7,7 @@ use swell_types::wire::lookup::Lookup;
 use swell_types::wire::repair::Slots;
 use swell_types::{Absence, Config, Event, Membership, PeerId, Slot, Time};
 
+use super::closing::Closing;
 use crate::cx::Cx;
 use crate::fetches::{Fetches, Review};
 use crate::keeper::{Facts, Keeper, Proof};
@@ -21,6 +22,7 @@ pub struct Parts {
     pub keeper: Keeper,
     pub search: Search,
     pub wanted: Wanted,
+    pub closing: Closing,
     fetches: Fetches,
     /// The standing that the live path was last told.
     standing: Standing,
@@ -38,6 +40,7 @@ impl Parts {
             keeper: Keeper::new(config, members, now),
             search: Search::default(),
             wanted: Wanted::default(),
+            closing: Closing::default(),
             fetches: Fetches::default(),
             standing: Standing::default(),
         }
@@ -80,6 +83,7 @@ impl Parts {
                 self.keeper.close(cx, slot, self.monitor.passed_at(cx.members, slot))
             }
             Input::Dispute(slot, since) => self.keeper.on_dispute(cx, slot, since),
+            Input::AskProposer(slot, key) => self.ask_proposer(cx, slot, key),
             Input::Check => self.keeper.check(cx),
             Input::Supply(block) => {
                 let askers = self.wanted.on_supplied(block.commitment().root());
@@ -178,6 +182,12 @@ impl Parts {
     fn on_lookup(&mut self, cx: &mut Cx, peer: PeerId, message: &Lookup, report: &Report) {
         let root = match *message {
             Lookup::Find { find } => return self.on_find(cx, peer, find),
+            Lookup::AskPassed { proposer, slot } => {
+                return self.on_ask_passed(cx, peer, proposer, slot);
+            }
+            Lookup::Passed { proposer, before } => {
+                return self.closing.on_passed(cx, peer, proposer, before);
+            }
             Lookup::Found { ref found } => {
                 if let Some(header) = self.search.on_found(cx, peer, found) {
                     self.keeper.on_header(cx, header);
@@ -210,6 +220,7 @@ impl Parts {
         for root in self.search.expire(cx) {
             self.keeper.on_request_ended(root);
         }
+        self.closing.on_tick(cx.now);
         self.fetches.on_tick();
         self.update_fetches(cx, Review::All);
         let is_lost = |root, since| self.search.get(root).is_some_and(|it| it.is_lost(cx, since));

@@ -15,6 +15,8 @@ use crate::cx::Cx;
 use crate::ledger::Digests;
 
 const ASK_AGAIN: Duration = Duration::from_secs(2);
+/// A pass through relays is given up if it has had no answer for this long.
+const RELAY_PATIENCE: Duration = Duration::from_secs(10);
 /// While lists bring news, only so many peers are read at once, since all would send the same items.
 const READERS_WHILE_LEARNING: usize = 4;
 const READERS: usize = 32;
@@ -46,6 +48,11 @@ struct Pass {
 }
 
 impl Pass {
+    /// True if the peer has no link, and may be down.
+    fn is_unanswered(&self) -> bool {
+        self.path != Path::Direct && self.items == 0
+    }
+
     fn new(now: Time, after: Option<BlockId>, path: Path) -> Self {
         Self { began_at: now, after, items: 0, last_slot: None, step: Step::Due(now), path }
     }
@@ -118,9 +125,9 @@ impl Passes {
         self.running.contains_key(&peer)
     }
 
-    /// When the peer's running pass began, and how many items it has brought. A peer with no link may be down until it brings one.
+    /// When the peer's running pass began, and how many items it has brought.
     pub fn progress(&self, peer: PeerId) -> Option<(Time, u32)> {
-        let pass = self.running.get(&peer).filter(|it| it.path == Path::Direct || it.items > 0);
+        let pass = self.running.get(&peer).filter(|it| !it.is_unanswered());
         pass.map(|pass| (pass.began_at, pass.items))
     }
 
@@ -190,6 +197,7 @@ impl Passes {
     /// Sends the questions that are due. `own` is this node's list.
     pub fn ask(&mut self, cx: &mut Cx, topic: Topic, own: &Digests) {
         let now = cx.now;
+        self.running.retain(|_, it| !it.is_unanswered() || now - it.began_at < RELAY_PATIENCE);
         let is_learning = self.learnt_at.is_some_and(|at| now - at < PROMPT);
         let is_reading = |pass: &&Pass| {
             pass.items > 0 && matches!(pass.step, Step::Asked { at, .. } if now - at < PROMPT)

@@ -25,6 +25,8 @@ pub enum Age {
     Open,
     /// Its time is over, and this node has the headers that its peers have.
     Over,
+    /// That, but its proposer is silent, and may yet bring a block.
+    Unheard,
     Expired,
 }
 
@@ -79,10 +81,14 @@ impl Driver {
             Age::Open
         } else if self.swarm().is_slot_expired(slot, true) {
             Age::Expired
-        } else if header.is_some()
-            || (self.swarm().is_closed(slot) && !self.swarm().doubts_slot(slot))
-        {
+        } else if header.is_some() {
             Age::Over
+        } else if self.swarm().is_closed(slot) && !self.swarm().doubts_slot(slot) {
+            let is_heard = proposer.map_or(Some(true), |key| {
+                self.handle(custody::Input::AskProposer(slot, key));
+                self.swarm().has_heard_proposer(slot, key)
+            });
+            is_heard.map_or(Age::Open, |is_heard| if is_heard { Age::Over } else { Age::Unheard })
         } else {
             self.handle(custody::Input::Close(slot));
             Age::Open

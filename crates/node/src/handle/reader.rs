@@ -55,7 +55,7 @@ pub enum StreamEnd {
         /// How that is known.
         reason: Abandonment,
     },
-    /// The block has not arrived in time. It may come later.
+    /// The block has not arrived in time, or its proposer is silent. It may come later.
     Missing,
     /// The slot is past retention.
     Expired,
@@ -144,7 +144,11 @@ impl StreamReader {
                 (_, Next::Slice(slice), ..) => Err(StreamPart::Slice(slice)),
                 (Some(found), ..) => Ok(found),
                 (_, Next::Abandoned, None, _) => Err(abandoned(Abandonment::Withdrawn)),
-                (_, _, None, Age::Over) => Err(abandoned(Abandonment::Unfinished)),
+                (_, _, None, Age::Unheard) if offset == 0 => {
+                    Err(StreamPart::End(StreamEnd::Missing))
+                }
+                // A stream that has broken off must be called abandoned, even if its proposer is dead.
+                (_, _, None, Age::Over | Age::Unheard) => Err(abandoned(Abandonment::Unfinished)),
                 (_, _, None, Age::Expired) => Err(StreamPart::End(StreamEnd::Expired)),
                 _ => {
                     tokio::time::timeout(SLOT_POLL, changes.changed()).await.ok();

@@ -24,6 +24,7 @@ mod returns;
 mod rig;
 mod sequence;
 mod signing;
+mod silent_proposers;
 #[cfg(feature = "http")]
 mod slow_transfers;
 mod streams;

@@ -317,6 +317,11 @@ impl Swarm {
         self.custody.is_closed(self.now, self.members(), slot)
     }
 
+    /// True if a proposer can bring no further block for a slot, and false if it is silent.
+    pub fn has_heard_proposer(&self, slot: Slot, key: PublicKey) -> Option<bool> {
+        self.custody.has_heard_proposer(self.now, self.members(), slot, key)
+    }
+
     /// True if a past slot has a header that this node can neither accept nor rule out.
     pub fn doubts_slot(&self, slot: Slot) -> bool {
         self.custody.doubts_slot(self.now, self.members(), slot)

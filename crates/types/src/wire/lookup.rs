@@ -35,6 +35,10 @@ wire_enum! {
         11 => Linked { set: u64, positions: List<u16, MAX_LINKED> },
         /// The first slots of the sender's validator sets that are over and still retained. Each is sent once on a link.
         12 => PastSets { first_slots: List<Slot, PAST_SETS_PER_MESSAGE> },
+        /// Asks an upstream whether a proposer can still bring a block for this slot.
+        13 => AskPassed { proposer: PublicKey, slot: Slot },
+        /// The answer, if it is no: the upstream has every header that the proposer will ever have before this slot.
+        14 => Passed { proposer: PublicKey, before: Slot },
     }
 }
 

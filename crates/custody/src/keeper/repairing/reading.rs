@@ -42,6 +42,22 @@ impl Reading {
 }
 
 impl Keeper {
+    pub(crate) fn has_read(&self, peer: PeerId, since: Time) -> bool {
+        self.repairing.blocks.coverage(peer, since).is_some()
+    }
+
+    /// Reads one peer's list, unless that has been done since this time.
+    pub(crate) fn read_list(&mut self, cx: &mut Cx, peer: PeerId, since: Time) {
+        if self.has_read(peer, since) {
+            return;
+        } else if cx.is_live(peer) {
+            self.repairing.blocks.begin(cx.now, peer, None);
+        } else if !cx.is_follower() {
+            self.repairing.blocks.begin_relayed(cx.now, peer);
+        }
+        self.ask_for_lists(cx);
+    }
+
     pub(super) fn read_for_doubts(&mut self, cx: &mut Cx) {
         let (now, unwatched) = (cx.now, self.unwatched(cx));
         let Repairing { knowledge, reading, blocks, .. } = &mut self.repairing;

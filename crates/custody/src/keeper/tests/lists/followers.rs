@@ -231,3 +231,46 @@ fn a_follower_closes_no_round_without_the_block_that_its_upstream_has_skipped() 
     }
     panic!("the slot stays open");
 }
+
+/// Whether a node hears from the proposer of slot 1, and has its header by then.
+fn hear_proposer(tree: &mut Tree, node: usize, root: Root) -> (bool, bool) {
+    let key = tree.net.config(0).key.public();
+    for _ in 0..20 {
+        let (custody, members) = match node.checked_sub(FIRST).map(|nth| &tree.followers[nth]) {
+            Some(it) => (&it.custody, &it.members),
+            None => tree.net.nodes[node].process.as_ref().map(|it| (&it.0, &it.1)).unwrap(),
+        };
+        if let Some(is_heard) = custody.has_heard_proposer(tree.net.now, members, 1, key) {
+            return (is_heard, custody.keeper().facts(root, members).header.is_some());
+        }
+        let input = Input::AskProposer(1, key);
+        if node < FIRST {
+            tree.net.input(node, input)
+        } else {
+            tree.input(node, input)
+        }
+        tree.tick();
+    }
+    panic!("node {node} waits for ever");
+}
+
+#[test]
+fn a_proposer_that_is_cut_off_or_lags_may_yet_bring_a_block() {
+    for (count, is_cut_off) in [(4, true), (4, false), (140, true)] {
+        let mut tree = Tree::new(Net::new(count, 0, by_default));
+        tree.run(3);
+        let far = (1..count).find(|it| !tree.net.linked(0).contains(it)).unwrap_or(3);
+        let sentry = tree.follow(&[far]);
+        let (nodes, root) = ([tree.follow(&[sentry]), sentry, far, 1], tree.net.block(100));
+        tree.net.nodes[0].is_cut_off = is_cut_off;
+        tree.net.slot = 7;
+        (1..count).for_each(|node| tree.net.tell(node, 7));
+        assert_eq!(nodes.map(|node| hear_proposer(&mut tree, node, root)), [(false, false); 4]);
+        tree.net.nodes[0].is_cut_off = false;
+        tree.run(3);
+        tree.net.slot = 1;
+        tree.net.publish(root, [0]);
+        tree.net.advance(6);
+        assert_eq!(nodes.map(|node| hear_proposer(&mut tree, node, root)), [(true, true); 4]);
+    }
+}
