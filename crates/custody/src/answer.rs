@@ -21,7 +21,7 @@ pub struct Evidence {
 pub struct Ledger {
     /// True if it has enough chunks for the verdict, or a part of its disk is unread.
     pub may_hold: bool,
-    /// True if it owes and holds some chunks, and has never had to rebuild the block.
+    /// True if it owes and holds some chunks of a block that it did not see live, and is cut off from the rest.
     pub holds_part: bool,
     /// True if this process has reached the verdict.
     pub has_verdict: bool,
@@ -82,7 +82,7 @@ impl Evidence {
             Absence::Held
         } else if is_old && is_proven && may_expire && !replies.is_coming {
             Absence::Expired
-        } else if is_old || !network.is_current || (ledger.holds_part && !replies.is_denied) {
+        } else if is_old || !network.is_current || ledger.holds_part {
             Absence::CatchingUp
         } else {
             replies.refused_bytes.map_or(Absence::Missing, Absence::TooLarge)

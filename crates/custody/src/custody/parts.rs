@@ -123,7 +123,7 @@ impl Parts {
             self.request(cx, root, slot);
         }
         let evidence = self.evidence(cx, root, slot, cx.now);
-        if (evidence.is_old() || evidence.ledger.holds_part) && !evidence.ledger.may_hold {
+        if evidence.is_old() && !evidence.ledger.may_hold {
             self.search.hurry(cx, root);
         }
     }

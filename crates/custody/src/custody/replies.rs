@@ -59,7 +59,7 @@ impl Parts {
             self.keeper.retained_from(cx, self.keeper.owes(cx.now, root));
         let ledger = Ledger {
             may_hold: general.ledger.may_hold || is_held(&facts) || facts.may_be_whole,
-            holds_part: self.keeper.holds_part(cx.now, root),
+            holds_part: cx.view.is_partitioned && self.keeper.holds_part(cx.now, root),
             has_verdict: facts.is_valid.is_some(),
             is_deleted: facts.is_deleted,
             latest_slot: facts.latest_slot,

@@ -43,7 +43,7 @@ impl Keeper {
         match subject {
             Subject::Slot(slot) => {
                 // A chain may need the current slot's list in order to go on, so a signer that it has not named must not withhold that.
-                let is_needed = slot >= cx.members.slot();
+                let is_needed = slot >= cx.members.slot() && !cx.members.proposers(slot).is_empty();
                 let counts = |it: &Candidate| !is_needed || is_too_large(cx, it);
                 let own = self.candidates.iter().filter(|it| it.header.slot == slot && counts(it));
                 own.filter(|it| self.is_unjudged(cx, it)).find_map(dispute)
@@ -57,6 +57,12 @@ impl Keeper {
                 later.filter(|it| self.is_unjudged(cx, it) && counts(it)).find_map(dispute)
             }
         }
+    }
+
+    /// True if a peer vouches for a header before this slot that this node has not accepted.
+    pub(super) fn lacks_header_before(&self, cx: &Env, slot: Slot) -> bool {
+        let mut earlier = self.candidates.iter().filter(|it| it.header.slot < slot);
+        earlier.any(|it| !it.vouchers.is_empty() && self.is_unjudged(cx, it))
     }
 
     fn is_unjudged(&self, cx: &Env, candidate: &Candidate) -> bool {

@@ -307,7 +307,10 @@ impl Keeper {
         let hears_blocks = self.is_in_touch(cx)
             && !cx.view.is_ahead
             && (cx.is_follower() || !cx.members.is_outside());
-        let (is_unwatched, has_blocks) = (self.unwatched(cx).is_some(), !self.may_lack_blocks());
+        let is_unwatched = self.unwatched(cx).is_some();
+        let emptied_in = self.repairing.knowledge.doubts.emptied_in();
+        let has_blocks = !self.may_lack_blocks()
+            && !emptied_in.is_some_and(|slot| self.lacks_header_before(cx, slot));
         let doubts = &mut self.repairing.knowledge.doubts;
         if is_in_step && doubts.emptied_in == Some(Slot::MAX) {
             doubts.emptied_in = Some(cx.frontier().max(cx.view.reached));

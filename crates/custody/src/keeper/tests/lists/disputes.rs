@@ -103,3 +103,12 @@ fn a_joiner_gives_the_old_sets_headers_and_fetches_none_of_its_blocks() {
         assert!(net.nodes[4].disk.roots.is_empty());
     }
 }
+
+#[test]
+fn emptied_nodes_do_not_rule_out_a_header_that_the_last_signer_lists() {
+    let mut net = without_schedule(5);
+    let root = named_and_published(&mut net, 0..5);
+    net.advance(12);
+    (1..5).for_each(|node| net.wipe(node));
+    assert!(!net.run_until(40, |net| net.header(4, root) == Ok(None)));
+}

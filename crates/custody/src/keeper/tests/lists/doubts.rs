@@ -280,7 +280,7 @@ fn a_block_that_a_fast_chain_has_outrun_has_its_events() {
 }
 
 #[test]
-fn a_node_that_holds_its_lane_calls_the_block_missing_only_if_a_quorum_lacks_it() {
+fn a_node_that_holds_its_lane_does_not_call_the_block_missing_while_it_is_cut_off() {
     // The last node's links hold a quorum.
     let stakes = [[2; 4], [1; 4], [1; 4], [2; 4]].concat();
     let mut net = with_stakes(&stakes, 0, first_has_every_turn());
