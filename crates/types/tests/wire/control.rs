@@ -63,6 +63,8 @@ fn repairs(header: Header) -> Vec<(&'static str, Control)> {
     let ranges = Ranges { after: Some(header.id()), digests: List(vec![(4, [3; 8])]) };
     let items = Items::Blocks { headers: List(vec![(header, 9000)]), sets: List(vec![3]) };
     let term = Term { slot: Some(300), left_ms: 9000 };
+    let body = Body::Confirm { life: 9, blocks: List(vec![(root, term)]) };
+    let letter = Letter { from: header.proposer, to: header.proposer, nonce, stamp: 5, body };
     let coverage = Coverage {
         unheard: Slots::onwards(300),
         unproven: Slots { start: 7, end: 9 },
@@ -82,6 +84,9 @@ fn repairs(header: Header) -> Vec<(&'static str, Control)> {
         ("Repair::PinsKept", Repair::PinsKept { session: 5, upto: 2 }),
         ("Repair::Locate", Repair::Locate { id: 5, prefixes: List(vec![[3; 8]]) }),
         ("Repair::Located", Repair::Located { id: 5, positions: List(vec![0]) }),
+        ("Repair::Relayed", Repair::Relayed { letter: Box::new(letter), signature }),
+        ("Repair::Challenge", Repair::Challenge { root, chunks: (2..5).into() }),
+        ("Repair::Shown", Repair::Shown { root, digest: [7; 32] }),
         ("Repair::Check", Repair::Check { root }),
         ("Repair::Holds", Repair::Holds { root, seen_in: Some(7) }),
         ("Repair::Offer", Repair::Offer { nonce, blocks: List(vec![(header.commitment, term)]) }),
