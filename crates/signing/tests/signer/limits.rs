@@ -102,3 +102,15 @@ fn known_issue_twins_do_not_both_sign_if_one_has_two_thirds_from_peers_behind_na
     });
     assert!(sides != [true; 2], "both would sign");
 }
+
+#[test]
+#[should_panic(expected = "both would sign")]
+fn known_issue_in_a_large_set_twins_do_not_both_sign_if_each_takes_half_for_a_quorum() {
+    let sides: [Reachable; 2] = [|it| it % 2 == 0, |it| it % 2 == 1];
+    let signs = sides.map(|reachable| {
+        let mut net = Net { reachable, ..Net::new(300) };
+        net.run(30.0);
+        net.signs(20)
+    });
+    assert!(signs != [true; 2], "both would sign");
+}
