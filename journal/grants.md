@@ -34,7 +34,7 @@ S5 does so by design. Among 1,000, each proposer would also dial 64 voters under
 
 A chain that waits for each block with no timeout halts if such a slot is its current one.
 
-The crate grew by about 1,100 lines. The election, the heartbeat and the votes stay, since without them every takeover would take 22 s. The inquiry stays for copies of a running node's disk.
+The crate grew by about 1,200 lines. The election, the heartbeat and the votes stay, since without them every takeover would take 22 s. The inquiry stays for copies of a running node's disk.
 
 ## What failed
 

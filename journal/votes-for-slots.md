@@ -32,11 +32,6 @@ A node that restarts where it reaches neither most of the others nor two thirds 
 - **Dating a start by the witnesses' first answers.** A validator that was admitted late lost its first turn. Their slots are now counted back to the start.
 - **Letting the active process always win.** With one peer left it could not sign, and kept on standby a spare that reached the rest. It now gives way after 6 s.
 
-## What is left
+## What was left
 
-Each of these needs a synced grant for every signature, which would also stop every cut-off proposer.
-
-- A spare that first starts during a partition signs beside an active process that has never heard of it.
-- With told slots, a lost disk signs again a slot whose witnesses are all away.
-- A restart forgets that the key has a twin, until the two meet again. It can sign a slot that the twin signed and nobody saw.
-- A voter that lies, or has a twin itself, can vote on both sides of a partition.
+Votes do nothing for twins that have not met, and a restart forgets them. [Grants](grants.md) came next.
