@@ -319,3 +319,11 @@ fn a_peer_that_had_too_little_and_then_sends_the_header_is_asked_in_the_next_wav
     }
     assert_eq!(seek_after(&mut world, WAVE_GAP), [PeerId(1)]);
 }
+
+#[test]
+fn the_budget_of_clients_grows_with_the_number_of_blocks() {
+    let mut world = World::linked(40);
+    world.holders.set_proposers(48, 4);
+    let questions: usize = (0..150).map(|slot| seek_slot(&mut world, slot, URGENT).len()).sum();
+    assert!(questions >= 4 * URGENT_QUESTIONS_PER_S as usize, "{questions}");
+}
