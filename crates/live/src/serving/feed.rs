@@ -77,11 +77,15 @@ impl Feed {
         self.sent >= self.commitment.layout().k()
     }
 
+    /// The next of the `held` chunks.
+    pub fn next_chunk(&self, held: &Verified, is_whole: bool) -> Option<u32> {
+        let rest = || self.rest.last_common(held.chunks()).filter(|_| is_whole);
+        self.first.first_common(held.chunks()).or_else(rest).filter(|_| !self.is_done())
+    }
+
     /// The next of the `held` pieces. A group's proof goes before its first chunk.
     pub fn next(&mut self, held: &Verified, is_whole: bool) -> Option<(PieceId, Bytes)> {
-        let rest = || self.rest.last_common(held.chunks()).filter(|_| is_whole);
-        let index =
-            self.first.first_common(held.chunks()).or_else(rest).filter(|_| !self.is_done())?;
+        let index = self.next_chunk(held, is_whole)?;
         let group = held.layout().group_of(index);
         let id = if self.proofs.insert(group) {
             PieceId::Proof(group as u16)

@@ -39,8 +39,8 @@ const REQUESTS_PER_S: f64 = 200.0;
 const REQUEST_BURST: Duration = Duration::from_secs(2);
 /// A follower gets so many pieces in a row, which can leave in one system call.
 const RUN: usize = 8;
-/// Live blocks may never pause, so a follower's old blocks have one piece in so many. Where live ones take half of its
-/// downlink, that is about the least share that a validator gives them.
+/// Live blocks may never pause, so a follower's old blocks have one piece in so many. Where live ones take a third of its
+/// downlink, that is the least share that a validator gives them.
 const OLD_PART: u32 = 4;
 /// The reads of one tick have this many bytes at most, for all followers. Each counts as the second at least.
 const READ_BYTES: usize = 512 << 10;
@@ -137,6 +137,12 @@ impl Seat {
 
     fn next_piece<'a>(&mut self, source: impl Fn(&Feed) -> Source<'a>) -> Option<Piece> {
         self.waits_for = None;
+        // A seat has one read. Its block keeps it until it is used up, or two blocks would take it from each other.
+        let reader = self.read.as_ref().and_then(|(root, held)| {
+            let feed = self.feeds.iter().find(|feed| feed.id.root == *root)?;
+            feed.next_chunk(held, true)?;
+            matches!(source(feed), Source::Disk).then_some(*root)
+        });
         let live_count = self.feeds.partition_point(|feed| feed.is_live);
         let passed = if self.live_run >= OLD_PART - 1 { live_count } else { 0 };
         let (last, first) = self.feeds.split_at_mut(passed);
@@ -146,7 +152,7 @@ impl Seat {
                 Source::Nothing => None,
                 Source::Arriving(held) => feed.next(held, false),
                 Source::Whole(held) => feed.next(held, true),
-                Source::Disk if self.waits_for.is_some() => None,
+                Source::Disk if self.waits_for.or(reader).is_some_and(|it| it != root) => None,
                 Source::Disk => {
                     let read = self.read.as_ref().filter(|(of, _)| *of == root);
                     let next = read.and_then(|(_, held)| feed.next(held, true));

@@ -156,7 +156,9 @@ fn live_blocks_do_not_push_a_missed_one_out_of_memory() {
 
 #[test]
 fn the_block_that_was_asked_for_first_does_not_wait_for_those_that_were_found_sooner() {
-    let (mut node, blocks) = (Scripted::ready(4, SLOT), old_blocks(14));
+    let config = Config { max_down: Some(2e5), slots_follow_clock: false, ..config(ME) };
+    let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT).settled();
+    let blocks = old_blocks(14);
     let (first, later) = blocks.split_at(1);
     // The later ones have each begun, as live blocks that became old have.
     for block in later {
