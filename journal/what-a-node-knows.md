@@ -10,7 +10,22 @@ Now [one check](../crates/custody/src/keeper/repairing/knowledge.rs) decides: th
 | a validator of a large set | the peers that it has read, and those that they reach |
 | a follower | every live upstream, or one after 5 s |
 
-A peer that is still reading lists ends its own with `Unsure`. That counts for its own stake, so a restart of all nodes cannot deadlock.
+A peer that is still reading lists says so at the end of its own. That counts for its own stake, so a restart of all nodes cannot deadlock.
+
+## Doubts
+
+That check decides readiness. As the rule for answers it failed in a dozen ways, since it knew nothing of slots: a list counted though its sender was in another set, had lost its disk, or was cut off.
+
+Now each gap puts [a range of slots in doubt](../crates/custody/src/keeper/repairing/doubts.rs), and each list ends with the slots that its sender doubts. A slot is settled by a quorum of its own set,
+or by over a third of the stake that has no doubt of it. Behind NAT a node reads the others through relays, so no share of its links stands in for either.
+
+| choice | why |
+|---|---|
+| an emptied disk's stake counts for giving a held header, and for the current slot's list | otherwise a wipe beside one offline validator of four would withhold every certificate, or halt the chain |
+| it also counts while no earlier block and no intact disk is known | in a new network all disks are empty |
+| a set's end is doubted twice | the first reading gets its headers before it is switched off; the second comes when nobody can sign for it |
+
+A header that a node has seen and cannot judge is [a dispute](../crates/custody/src/keeper/repairing/disputes.rs). A quorum's lists rule it out only if they are newer than the question.
 
 ## Large sets
 
@@ -34,7 +49,4 @@ That is hearsay, and weaker than a small set's rule in three ways:
 - A ring of eight neighbours, the unit tests' model of a large set, cannot show a quorum. The model now has lanes.
 - Four tests read `/header` at a node that had heard nobody, was cut off or was outvoted. An exception for the current slot would have kept them, but a cut-off node's current slot may be old.
 
-## Open: a proposer that is cut off
-
-A proposer that signs in time and is then cut off looks like one that has died. Its readers are told *abandoned*, and its block can still be certified when it returns.
-Either a dead proposer's stream never ends, or validators must refuse receipts for a slot that they have closed. The second needs that refusal on disk at a quorum, and costs a restarted proposer its certificate.
+[Some answers remain wrong](answers-that-remain-wrong.md).

@@ -45,6 +45,8 @@ fn lookups(header: Header, receipt: &Receipt) -> Vec<(&'static str, Control)> {
         ("Lookup::Summary", Lookup::Summary { nonce: None, summary }),
         ("Lookup::Linked", Lookup::Linked { set: 7, positions: List(vec![1, 300]) }),
         ("Lookup::PastSets", Lookup::PastSets { first_slots: List(vec![10, 300]) }),
+        ("Lookup::AskPassed", Lookup::AskPassed { proposer: header.proposer, slot: 300 }),
+        ("Lookup::Passed", Lookup::Passed { proposer: header.proposer, before: 301 }),
         ("Lookup::PollVia", Lookup::PollVia { target: key, nonce }),
         ("Lookup::PollFor", Lookup::PollFor { asker: key, nonce }),
         ("Lookup::Signed", Lookup::Signed { statement, signature }),

@@ -87,6 +87,17 @@ fn a_set_that_is_switched_off_after_its_last_slot_has_closed_leaves_no_doubt() {
 }
 
 #[test]
+fn a_joiner_reads_the_old_sets_lists_as_its_own_set_begins() {
+    let mut net = Net::new(5, 0, with_used_disk);
+    net.replace_sets(&[(0, 0..4), (2, 0..5)], false);
+    let root = published(&mut net, 0..4);
+    net.pause(Duration::from_millis(1));
+    net.advance(1);
+    assert_never_denied(&mut net, 4..5, root);
+    assert_soon_known(&mut net, 4..5, root);
+}
+
+#[test]
 fn joiners_do_not_vouch_for_a_set_whose_blocks_they_do_not_list() {
     let mut net = Net::new(8, 0, with_used_disk);
     net.replace_sets(&[(0, 0..4), (10, 4..8)], false);

@@ -164,11 +164,11 @@ fn a_follower_does_not_go_by_a_cut_off_upstream_while_the_other_refills() {
     let root = published(&mut tree.net, 0..5);
     tree.net.advance(10);
     tree.net.run(5);
+    (0..5).for_each(|node| tree.net.nodes[node].withholds = true);
     tree.net.wipe(1);
-    tree.net.nodes[1].stalled_jobs = Some(Vec::new());
     let node = tree.follow(&[1, 6]);
     assert_eq!(tree.header(node, root), Err(Absence::CatchingUp));
-    tree.net.release(1);
+    (0..5).for_each(|node| tree.net.nodes[node].withholds = false);
     tree.run(5);
     assert_eq!(tree.header(node, root), Ok(Some(1)));
     split(&mut tree.net, 0..0);
