@@ -1,4 +1,4 @@
-"""Five validators, by the clock and with told slots. Two hosts have validator 0's key, and its chain
+"""Five validators, by the clock and with told slots. Two hosts have validator 0's key. Its chain
 offers both other bytes for every slot, and for the next. For 100 s the hosts are killed, stopped,
 paused, started and parted at random, and their peers are restarted. No slot may get two roots,
 with no excuse. When the faults end, one host must sign again.
