@@ -41,6 +41,7 @@ The crate grew by about 1,200 lines. The election, the heartbeat and the votes s
 - **Refusing the next slot after every first meeting of twins.** A spare then lost a slot that nobody had touched. The holder now says whether it has signed early.
 - **Treating every earlier holder alike.** Twins that started together split the grants, and the winner lost a new chain's first slot. A beacon now says that a lease was never used.
 - **A majority of the validators that have addresses, for a key that has none.** It stopped with 70% of the stake up.
+- **Quorums by stake alone.** Four seeds of 200 lost blocks once a few rich validators were killed. Two thirds by number now keep a lease too, and a successor must rule that out as well.
 - **Letting a validator with a twin vote only while it holds its own grants.** By reasoning, validators that all have spares would wait for each other after an outage.
 
 ## The model check

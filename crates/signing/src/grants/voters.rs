@@ -17,6 +17,8 @@ use swell_types::{Epoch, PeerId, PublicKey, Validator, quorum};
 /// A process with a twin keeps a link to each voter. With 30% of a large set's stake offline, one key in
 /// about 1,500 lacks a majority of so many.
 const MAX_VOTERS: usize = 64;
+/// Blocks must flow with 30% of the validators offline, even if those hold most of the stake.
+const PERCENT_BY_NUMBER: usize = 65;
 
 /// One key's voters in one validator set, with their weights.
 #[derive(Clone, Debug)]
@@ -74,15 +76,19 @@ impl Voters {
         self.weights.iter().filter(|it| is_among(*it.0)).map(|it| it.1).sum()
     }
 
-    /// True if these peers and the key have two thirds of the stake. Whatever its own stake, the key needs somebody.
-    /// A key with no address cannot link to others with none, and counts them all.
+    /// True if these peers and the key have two thirds of the stake, or are about two thirds of the validators. The
+    /// key needs somebody, whatever its own stake. If it has no address it cannot link to others with none, and counts them all.
     pub fn has_two_thirds(&self, is_among: impl Fn(PeerId) -> bool) -> bool {
-        let others = || quorum::validators(&self.epoch).filter(|&it| Some(it) != self.owner);
+        let is_asked = |&it: &PeerId| {
+            Some(it) != self.owner && (!self.are_of_large_set() || self.includes(it))
+        };
+        let others = || quorum::validators(&self.epoch).filter(is_asked);
         let is_owner_hidden = self.owner.is_some_and(|it| self.is_hidden(it));
-        let counted =
-            others().filter(|&it| is_among(it) || (is_owner_hidden && self.is_hidden(it)));
+        let counts = |&it: &PeerId| is_among(it) || (is_owner_hidden && self.is_hidden(it));
+        let counted = || others().filter(counts).chain(self.owner);
         others().any(&is_among)
-            && quorum::Weight::of(&self.epoch, counted.chain(self.owner)).is_quorum()
+            && (quorum::Weight::of(&self.epoch, counted()).is_quorum()
+                || 100 * counted().count() >= PERCENT_BY_NUMBER * (others().count() + 1))
     }
 
     fn is_hidden(&self, peer: PeerId) -> bool {
@@ -91,10 +97,8 @@ impl Voters {
 
     /// True if these peers are all the voters, or a majority that leaves no two thirds for another process.
     pub fn leaves_no_quorum(&self, is_among: impl Fn(PeerId) -> bool) -> bool {
-        let may_count = |it| self.includes(it) || (self.is_hidden(it) && !self.are_of_large_set());
         self.peers().all(&is_among)
-            || (self.is_majority(&is_among)
-                && !self.has_two_thirds(|it| may_count(it) && !is_among(it)))
+            || (self.is_majority(&is_among) && !self.has_two_thirds(|it| !is_among(it)))
     }
 
     /// True if these peers can take the key from its holder. They need over two thirds of the weight, counting the

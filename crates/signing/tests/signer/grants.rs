@@ -392,25 +392,41 @@ fn a_spare_waits_for_no_lease_of_a_process_whose_socket_another_has_taken() {
     assert!(net.signs(12));
 }
 
-#[test]
-fn a_key_behind_nat_goes_on_with_few_voters_and_the_rest_cannot_take_it() {
-    let [mut few, mut rest] = [(); 2].map(|()| {
-        let mut net = Net::with(10, 6, true);
-        let mut validators = net.epoch.roster().validators().to_vec();
-        validators[0].address = None;
-        let (roster, turns) = (Roster::new(validators).unwrap(), Arc::new(Listed(vec![0])));
-        net.epoch = Epoch::first(0, roster, [0; 32], turns).into();
-        (0..10).for_each(|index| net.wipe(index));
-        net.link(0, 1..6);
-        net.run(10.0);
-        net
-    });
-    unlink(&mut few, 1..4);
+/// Node 0 has the grants of all validators with addresses, in a set that has been changed so.
+fn running_with(size: usize, public: usize, change: fn(&mut [Validator])) -> Net {
+    let mut net = Net::with(size, public, true);
+    let mut validators = net.epoch.roster().validators().to_vec();
+    change(&mut validators);
+    let (roster, turns) = (Roster::new(validators).unwrap(), Arc::new(Listed(vec![0])));
+    net.epoch = Epoch::first(0, roster, [0; 32], turns).into();
+    (0..size).for_each(|index| net.wipe(index));
+    net.link(0, 1..public);
+    net.run(10.0);
+    net
+}
+
+/// Node 0 loses these peers to a twin that it has never met. Says which of the two signs a minute later.
+fn who_signs_when_parted(
+    [mut own, mut rest]: [Net; 2],
+    peers: std::ops::Range<usize>,
+) -> [bool; 2] {
+    unlink(&mut own, peers.clone());
     let spare = rest.process(0);
-    take_over(&mut rest, spare, 1..4);
-    let signs = [few, rest].map(|mut net| {
+    take_over(&mut rest, spare, peers);
+    [own, rest].map(|mut net| {
         net.run(60.0);
         net.signs(20)
-    });
-    assert_eq!(signs, [true, false]);
+    })
+}
+
+#[test]
+fn a_key_behind_nat_goes_on_with_few_voters_and_the_rest_cannot_take_it() {
+    let nets = [(); 2].map(|()| running_with(10, 6, |all| all[0].address = None));
+    assert_eq!(who_signs_when_parted(nets, 1..4), [true, false]);
+}
+
+#[test]
+fn a_key_goes_on_without_one_rich_validator_and_that_one_cannot_give_it_away() {
+    let nets = [(); 2].map(|()| running_with(7, 7, |all| all[1].stake = 20));
+    assert_eq!(who_signs_when_parted(nets, 1..2), [true, false]);
 }
