@@ -20,6 +20,8 @@ const RELAY_PATIENCE: Duration = Duration::from_secs(10);
 /// While lists bring news, only so many peers are read at once, since all would send the same items.
 const READERS_WHILE_LEARNING: usize = 4;
 const READERS: usize = 32;
+/// So many more are read if they are ahead of the rest. One alone might be far away.
+const LEADERS: usize = 2;
 /// After so many signature checks, no list is continued until the next tick. Liars' lists may be endless.
 const CHECKS_PER_TICK: u32 = 256;
 /// A peer that is slower than this no longer counts among those, and news is recent for this long.
@@ -194,6 +196,14 @@ impl Passes {
         }
     }
 
+    /// The peers whose passes have got furthest. Those need no turn. If all went in step, an item would
+    /// come only when every peer had listed all that is before it.
+    fn leaders(&self) -> Vec<PeerId> {
+        let mut passes = Vec::from_iter(self.running.iter().map(|(&peer, it)| (it.after, peer)));
+        passes.sort_unstable();
+        passes.into_iter().rev().take(LEADERS).map(|(_, peer)| peer).collect()
+    }
+
     /// Sends the questions that are due. `own` is this node's list.
     pub fn ask(&mut self, cx: &mut Cx, topic: Topic, own: &Digests) {
         let now = cx.now;
@@ -208,13 +218,14 @@ impl Passes {
             _ => READERS,
         };
         let mut free = readers.saturating_sub(self.running.values().filter(is_reading).count());
+        let leaders = if readers > 0 { self.leaders() } else { Vec::new() };
         let mut due = Vec::from_iter(self.running.iter_mut().filter(|it| Self::is_due(now, it.1)));
         due.sort_by_key(|(_, pass)| match pass.step {
             Step::Due(at) | Step::Asked { at, .. } => at,
         });
         for (&peer, pass) in due {
             let is_first = pass.items == 0;
-            if !is_first && free == 0 {
+            if !is_first && free == 0 && !leaders.contains(&peer) {
                 continue;
             }
             let (id, pages) = (cx.rng.random(), if is_first { 1 } else { MAX_PAGES });
@@ -233,7 +244,7 @@ impl Passes {
             };
             if is_sent {
                 pass.step = Step::Asked { id, page: 0, at: now };
-                free -= usize::from(!is_first);
+                free = free.saturating_sub(usize::from(!is_first));
             }
         }
     }
@@ -273,5 +284,45 @@ impl Passes {
             (Sequel::More, _) if !items.is_empty() => pass.step = Step::Due(now),
             _ => (pass.after, pass.step) = (None, Step::Due(now + ASK_AGAIN)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use swell_types::Membership;
+    use swell_types::fixture::*;
+    use swell_types::quorum::Quorum;
+
+    use super::*;
+    use crate::cx::Env;
+
+    #[test]
+    fn the_end_of_a_list_is_reached_long_before_every_peer_has_sent_its_beginning() {
+        let (config, epoch) = (&config(ME), epoch(validators(0..48)));
+        let (links, reach, view, mut spent, mut outputs) = Default::default();
+        let (links, reach, quorum) = (&links, &reach, &Quorum::new(&[0; 32], &epoch, Some(ME)));
+        let members = &Membership::new(START, config, epoch, SLOT);
+        let env = Env { now: START, config, members, links, reach, quorum, view };
+        let rng = &mut SeedableRng::seed_from_u64(1);
+        let cx = &mut Cx { env, rng, spent: &mut spent, outputs: &mut outputs };
+        let mut passes = Passes::default();
+        (1..48).for_each(|peer| passes.begin(START, PeerId(peer), None));
+        // Each list has 40 pages, and each answer has one.
+        let round_trips = (0..1000).position(|_| {
+            cx.spent.clear();
+            passes.on_learnt(START);
+            passes.ask(cx, Topic::Blocks, &Digests::new(Vec::new()));
+            for (peer, pass) in passes.running.clone() {
+                let slot = pass.after.map_or(1, |it| it.slot + 1);
+                let sequel = if slot == 40 { Sequel::End } else { Sequel::More };
+                if matches!(pass.step, Step::Asked { .. }) {
+                    passes.on_page(cx.now, peer, &[header(slot).id()], sequel);
+                }
+            }
+            cx.env.now += NANO;
+            !passes.completed.is_empty()
+        });
+        assert!(round_trips.unwrap() < 50, "{round_trips:?}");
     }
 }
