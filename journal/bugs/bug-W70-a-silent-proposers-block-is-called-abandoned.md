@@ -10,4 +10,4 @@
 
 **Tests.** `a_proposer_that_is_cut_off_or_lags_may_yet_bring_a_block`.
 
-**What it cost.** An offline proposer's empty slot ends with *missing*. Where a node cannot see that it is offline, that takes 4 s. Two new messages carry the proposer's word to followers.
+**What it cost.** An offline proposer's empty slot ends with *missing*. Where a node cannot see that it is offline, that takes 1.5 s the first time. Two new messages carry the proposer's word to followers.

@@ -14,10 +14,12 @@ use super::parts::Parts;
 use crate::cx::{Cx, Env};
 use crate::links;
 
-/// A proposer has this long to answer. An inquiry is forgotten once nobody has asked for half as long.
-const PATIENCE: Duration = Duration::from_secs(4);
+/// A proposer has this long to answer. A reader of many slots must not fall behind, and *missing* is never wrong.
+const PATIENCE: Duration = Duration::from_millis(1500);
+/// One that has stayed silent is not waited for again, unless nobody has asked about it for this long.
+const SILENCE_MEMORY: Duration = Duration::from_secs(30);
 /// Peers are asked about one proposer this often at most.
-const ASK_GAP: Duration = Duration::from_millis(200);
+const ASK_GAP: Duration = Duration::from_millis(100);
 
 /// The word of a proposer, or of an upstream, that the proposer can sign for no slot before some slot.
 #[derive(Clone, Copy, Debug)]
@@ -29,7 +31,7 @@ struct Word {
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Inquiry {
-    /// The earliest slot that waits, and since when.
+    /// The slot that has waited longest, and since when.
     oldest: (Slot, Time),
     asked_at: Time,
     sent_at: Option<Time>,
@@ -37,6 +39,7 @@ struct Inquiry {
     word: Option<Word>,
     /// This node has each of the proposer's headers before this slot.
     known_before: Slot,
+    is_silent: bool,
 }
 
 /// There is one inquiry for each admitted validator at most.
@@ -64,12 +67,10 @@ impl Parts {
             return Some(true);
         };
         let inquiry = self.closing.0.get(&key)?;
-        let (known_before, (oldest, since)) = (self.known_before(inquiry), inquiry.oldest);
-        if slot < known_before || cx.members.has_slot(slot, &key) == Some(false) {
+        if slot < self.known_before(inquiry) || cx.members.has_slot(slot, &key) == Some(false) {
             return Some(true);
         }
-        (is_gone(cx, peer) || (oldest >= known_before && cx.now - since >= PATIENCE))
-            .then_some(false)
+        (is_gone(cx, peer) || inquiry.is_silent).then_some(false)
     }
 
     /// Takes the next step towards that answer.
@@ -78,12 +79,14 @@ impl Parts {
         let new = Inquiry { oldest: (slot, cx.now), ..Inquiry::default() };
         let mut it = self.closing.0.get(&key).copied().unwrap_or(new);
         let first_signable = |slot| members.calendar().before(slot, members.leeway() - 1);
+        let idle = cx.now - it.asked_at;
         (it.known_before, it.asked_at) = (self.known_before(&it), cx.now);
         if key == members.key() {
             it.known_before = first_signable(members.slot());
         }
         it.word.take_if(|word| word.before <= it.known_before || cx.now - word.at >= PATIENCE);
-        if it.oldest.0 < it.known_before || (it.known_before..it.oldest.0).contains(&slot) {
+        it.is_silent &= it.oldest.0 >= it.known_before;
+        if it.oldest.0 < it.known_before || idle >= PATIENCE {
             it.oldest = (slot, cx.now);
         }
         let said = self.monitor.slot_of(peer).map(|(slot, at)| Word {
@@ -92,6 +95,7 @@ impl Parts {
             at,
         });
         it.word = it.word.or(said.filter(|word| word.before > slot.max(it.known_before)));
+        it.is_silent = (it.is_silent && it.word.is_none()) || cx.now - it.oldest.1 >= PATIENCE;
         match it.word {
             _ if slot < it.known_before || key == members.key() => {}
             Some(word) => self.keeper.read_list(cx, word.peer, word.at),
@@ -124,13 +128,18 @@ impl Parts {
 impl Closing {
     pub fn on_passed(&mut self, cx: &Env, peer: PeerId, proposer: PublicKey, before: Slot) {
         if let Some(it) =
-            self.0.get_mut(&proposer).filter(|it| cx.is_follower() && before > it.oldest.0)
+            self.0.get_mut(&proposer).filter(|it| cx.is_follower() && before > it.known_before)
         {
             it.word.get_or_insert(Word { peer, before, at: cx.now });
         }
     }
 
-    pub fn on_tick(&mut self, now: Time) {
-        self.0.retain(|_, inquiry| now - inquiry.asked_at < PATIENCE / 2);
+    pub fn on_tick(&mut self, cx: &Env) {
+        // A chain that replays opens its slots again.
+        let last = *cx.members.live_slots().end();
+        self.0.retain(|_, it| {
+            cx.now - it.asked_at < SILENCE_MEMORY
+                && (it.known_before <= last || cx.now - it.asked_at < PATIENCE)
+        });
     }
 }

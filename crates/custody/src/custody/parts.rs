@@ -220,7 +220,7 @@ impl Parts {
         for root in self.search.expire(cx) {
             self.keeper.on_request_ended(root);
         }
-        self.closing.on_tick(cx.now);
+        self.closing.on_tick(cx);
         self.fetches.on_tick();
         self.update_fetches(cx, Review::All);
         let is_lost = |root, since| self.search.get(root).is_some_and(|it| it.is_lost(cx, since));

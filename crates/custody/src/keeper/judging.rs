@@ -232,11 +232,13 @@ impl Keeper {
         let of_others = quorum.weight(&candidate.vouchers).without(quorum.epoch(), cx.members.me());
         let by_count =
             Weight::by_count(candidate.vouchers().count(), cx.members.count_others(quorum.epoch()));
+        // Every certificate has the signature of a node that is a quorum by itself.
+        let would_know = quorum::is_own(cx.members) && self.has_seen_begin(candidate.header.slot);
         if includes_honest(&candidate.vouchers, None)
             || quorum.is_sample_carried(|it| candidate.vouchers.contains(it.0))
         {
             Support::IncludesHonest
-        } else if of_others.is_supermajority() && by_count.is_supermajority() {
+        } else if of_others.is_supermajority() && by_count.is_supermajority() && !would_know {
             Support::ReliedOn
         } else if includes_honest(&candidate.listers, cx.members.me())
             || quorum.is_sample_carried(|it| candidate.listers.contains(it.0))

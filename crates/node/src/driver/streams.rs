@@ -25,6 +25,8 @@ pub enum Age {
     Open,
     /// Its time is over, and this node has the headers that its peers have.
     Over,
+    /// That, but its proposer is being asked, which takes a few round trips.
+    Closing,
     /// That, but its proposer is silent, and may yet bring a block.
     Unheard,
     Expired,
@@ -88,7 +90,8 @@ impl Driver {
                 self.handle(custody::Input::AskProposer(slot, key));
                 self.swarm().has_heard_proposer(slot, key)
             });
-            is_heard.map_or(Age::Open, |is_heard| if is_heard { Age::Over } else { Age::Unheard })
+            is_heard
+                .map_or(Age::Closing, |is_heard| if is_heard { Age::Over } else { Age::Unheard })
         } else {
             self.handle(custody::Input::Close(slot));
             Age::Open

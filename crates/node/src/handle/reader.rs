@@ -150,8 +150,9 @@ impl StreamReader {
                 // A stream that has broken off must be called abandoned, even if its proposer is dead.
                 (_, _, None, Age::Over | Age::Unheard) => Err(abandoned(Abandonment::Unfinished)),
                 (_, _, None, Age::Expired) => Err(StreamPart::End(StreamEnd::Expired)),
-                _ => {
-                    tokio::time::timeout(SLOT_POLL, changes.changed()).await.ok();
+                (.., age) => {
+                    let pause = if age == Age::Closing { SLOT_POLL / 10 } else { SLOT_POLL };
+                    tokio::time::timeout(pause, changes.changed()).await.ok();
                     continue;
                 }
             });

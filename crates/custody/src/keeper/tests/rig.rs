@@ -182,7 +182,8 @@ impl Net {
 
     pub fn start_untold(&mut self, node: usize) {
         self.starts = self.starts.wrapping_add(1);
-        let (config, disk) = (self.config(node), self.nodes[node].disk.clone());
+        let (mut config, disk) = (self.config(node), self.nodes[node].disk.clone());
+        config.has_run |= disk.reached > 0;
         let slot = if config.slots_follow_clock { self.slot } else { disk.reached };
         let mut members = Membership::new(self.now, &config, self.sets[0].clone(), slot);
         self.sets[1..].iter().for_each(|set| _ = members.add_epoch(set));

@@ -251,6 +251,17 @@ fn an_emptied_validator_with_most_of_the_stake_rules_out_no_header_by_itself() {
 }
 
 #[test]
+fn a_running_validator_that_is_a_quorum_takes_no_unnamed_header_on_the_rests_word() {
+    let mut net = with_stakes(&[30, 70], 0, Arc::new(Told));
+    net.run(10);
+    net.advance(1);
+    let root = named_and_published(&mut net, 0..1);
+    net.advance(10);
+    assert!(!net.run_until(20, |net| gives_header(net, 1, root)));
+    assert_eq!(net.header(1, root), Ok(None));
+}
+
+#[test]
 fn a_validator_that_is_a_quorum_gives_headers_while_it_is_alone() {
     let mut net = with_stakes(&[70, 15, 15], 0, first_has_every_turn());
     (1..3).for_each(|node| net.stop(node));

@@ -267,7 +267,7 @@ fn a_proposer_that_is_cut_off_or_lags_may_yet_bring_a_block() {
         (1..count).for_each(|node| tree.net.tell(node, 7));
         assert_eq!(nodes.map(|node| hear_proposer(&mut tree, node, root)), [(false, false); 4]);
         tree.net.nodes[0].is_cut_off = false;
-        tree.run(3);
+        tree.run(31);
         tree.net.slot = 1;
         tree.net.publish(root, [0]);
         tree.net.advance(6);
