@@ -90,6 +90,7 @@ impl Swarm {
     fn tell_signer(&mut self, news: &DiskNews) {
         match news {
             DiskNews::Unread(is_unread) => self.signer.on_custody_unread(*is_unread),
+            DiskNews::Reached(slot) => self.signer.on_reached(*slot),
             DiskNews::Restored(restored) => {
                 for &header in restored.claims.iter().filter_map(|(claim, _)| claim.signed()) {
                     self.signer.on_stored_header(self.now, self.live.members(), header);

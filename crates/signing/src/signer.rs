@@ -106,7 +106,7 @@ impl Signer {
             heartbeat: None,
             echoes: Echoes::default(),
             claimant,
-            grants: Grants::new(now, nonce),
+            grants: Grants::new(nonce),
             start: Start::new(now, members),
             is_spare: false,
             has_held_grants: false,
@@ -324,6 +324,9 @@ impl Signer {
         inquiry.review(cx, !self.witness.records.is_empty(), turn);
         start.review(inquiry, members);
         grants.sampled.is_disk_stale = start.is_disk_stale();
+        if inquiry.has_quorum() {
+            grants.sampled.on_quorum(now);
+        }
         grants.sampled.review(now, members, inquiry.is_over());
         grants.ask_for_votes(cx, |slot| own.contains_key(&slot));
         self.witness.correct_gap(cx, || inquiry.supports_slot(&self.config.seed, members));
@@ -478,9 +481,15 @@ impl Signer {
         let mut held = members.expired_since(0).iter().chain(members.epochs());
         self.config.has_had_peers |= held
             .any(|epoch| epoch.first_slot() <= members.slot() && members.count_others(epoch) > 0);
+        self.on_reached(members.slot());
         self.witness.on_chain(cx!(self, now, members));
         self.wake(now, members);
         self.review(now, members);
+    }
+
+    /// This node or an earlier process has been in this slot.
+    pub fn on_reached(&mut self, slot: Slot) {
+        self.witness.grantor.reached = self.witness.grantor.reached.max(slot);
     }
 
     /// Takes what peers have shown of this node's slot and validator set.

@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 
 use swell_types::seam::Links;
-use swell_types::wire::grants::Terms;
+use swell_types::wire::grants::{Rival, Terms};
 use swell_types::{PeerId, Time};
 
 use super::voters::Voters;
@@ -36,6 +36,8 @@ pub(crate) struct Support {
     heard_at: BTreeMap<PeerId, Option<Time>>,
     /// When this process sent the last beacon to which its twin has yielded.
     pub twin_yielded_at: Option<Time>,
+    /// True if a validator has said that the twin gave the key back.
+    has_twin_stopped: bool,
 }
 
 impl Support {
@@ -44,6 +46,7 @@ impl Support {
     }
 
     pub fn on_answer(&mut self, now: Time, peer: PeerId, terms: Terms) {
+        self.has_twin_stopped |= matches!(terms, Terms::Granted { rival: Rival::Stopped, .. });
         match terms {
             Terms::Spare => self.heard_at.remove(&peer),
             _ => self.heard_at.insert(peer, Some(now)),
@@ -64,7 +67,7 @@ impl Support {
 
     /// The authority of a process that has a twin.
     pub fn authority(&self, now: Time, is_spare: bool, voters: Option<&Voters>) -> Authority {
-        if is_spare && self.twin_yielded_at.is_none() {
+        if is_spare && self.twin_yielded_at.is_none() && !self.has_twin_stopped {
             return Authority::Spare;
         }
         let mut times = Vec::from_iter(self.heard_at.values().flatten().copied());

@@ -14,8 +14,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use swell_types::wire::List;
-use swell_types::wire::grants::{Claim, Grant, GrantFile, Holder, Lease, MAX_GRANTS, Taken, Terms};
-use swell_types::{PeerId, PublicKey, Time};
+use swell_types::wire::grants::{
+    Claim, Grant, GrantFile, Holder, Lease, MAX_GRANTS, Rival, Taken, Terms,
+};
+use swell_types::{PeerId, PublicKey, Slot, Time};
 
 use super::authority::Authority;
 use super::claimant::Claimant;
@@ -41,6 +43,8 @@ pub enum GrantNews {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Grantor {
     started_at: Time,
+    /// The highest slot that this node has been in. Its chain may be replaying earlier ones.
+    pub reached: Slot,
     pub authority: Authority,
     /// When the last claim came that has been refused for want of authority.
     pub doubted_since: Option<Time>,
@@ -156,11 +160,13 @@ impl Grantor {
             return Some(Terms::Unsaved);
         }
         let left_at = self.left_at.get(key).copied().unwrap_or(self.started_at);
-        let Some(grant) = next_grant(cx, last, claim, cx.now - left_at < REVOCATION) else {
+        let claimed_in = taken::present(cx.members).max(self.reached).max(claim.slot);
+        let may_have_lease = cx.now - left_at < REVOCATION;
+        let Some(grant) = next_grant(cx, last, claim, claimed_in, may_have_lease) else {
             return last.map(|it| Terms::Held { holder: it.holder });
         };
         let is_moved = last.is_some_and(|it| it.holder.socket != grant.holder.socket);
-        let needed = match grant.is_contested && is_moved {
+        let needed = match grant.rival != Rival::None && is_moved {
             true => Authority::AsOf(*since),
             false if claim.needs_votes => Authority::AsOf(Time::ZERO),
             false => Authority::Spare,
@@ -175,12 +181,8 @@ impl Grantor {
         }
         // Once a process is the holder, all changes only loosen the grant, and may be forgotten.
         *is_granted |= !self.saving.iter().chain([&self.unsaved]).any(|it| it.contains(key));
-        let Grant { taken, is_contested, follows_lease, .. } = grant;
-        Some(match *is_granted {
-            false => Terms::Unsaved,
-            true if is_contested && !follows_lease => Terms::Passed { taken },
-            true => Terms::Granted { taken, is_contested },
-        })
+        let Grant { taken, rival, .. } = grant;
+        Some(if *is_granted { Terms::Granted { taken, rival } } else { Terms::Unsaved })
     }
 
     /// Gives the disk the file, if that has changed and the last is synced.
@@ -228,14 +230,19 @@ fn first_claim(holder: Holder) -> Claim {
 }
 
 /// The grant that a claim gets after the `last`, unless it must wait for a holder that `may_have_lease`.
-fn next_grant(cx: &Cx, last: Option<Grant>, claim: &Claim, may_have_lease: bool) -> Option<Grant> {
-    let new = |taken, is_contested, follows_lease| Grant {
-        follows_lease,
+fn next_grant(
+    cx: &Cx,
+    last: Option<Grant>,
+    claim: &Claim,
+    claimed_in: Slot,
+    may_have_lease: bool,
+) -> Option<Grant> {
+    let new = |taken, rival| Grant {
         holder: claim.holder,
         before_votes: None,
         released: None,
         taken,
-        is_contested,
+        rival,
     };
     let mut grant = match last {
         Some(last) if last.holder == claim.holder => last,
@@ -246,38 +253,39 @@ fn next_grant(cx: &Cx, last: Option<Grant>, claim: &Claim, may_have_lease: bool)
                 || ancestor.is_some_and(|it| it.1);
             let said = claim.twin.filter(|it| it.0 == last.holder.process).map(|it| it.1);
             let lease = last.before_votes.map(|_| Lease::Used).or(said).unwrap_or(Lease::Kept);
-            if may_have_lease && !has_ended && lease == Lease::Kept {
-                return None;
-            }
-            let follows_lease = ancestor.is_none() && !has_ended && lease == Lease::Kept;
+            let rival = match (has_ended, lease) {
+                (false, Lease::Kept) if may_have_lease => return None,
+                (false, Lease::Kept) => Rival::Lease,
+                (true, _) if ancestor.is_some() => Rival::None,
+                (true, Lease::Kept) if last.holder.socket == claim.holder.socket => Rival::Replaced,
+                (true, _) if last.released.is_some() => Rival::Stopped,
+                _ => Rival::Votes,
+            };
             let is_inherited = ancestor.is_some() && (has_ended || !cx.members.follows_clock());
             let more = match is_inherited || lease == Lease::Unused {
                 true => Taken::default(),
-                false => last.released.unwrap_or_else(|| taken_by(cx, last, claim)),
+                false => last.released.unwrap_or_else(|| taken_by(cx, last, claim, claimed_in)),
             };
-            new(
-                taken::union(last.taken, more),
-                last.is_contested || ancestor.is_none(),
-                last.follows_lease || follows_lease,
-            )
+            new(taken::union(last.taken, more), last.rival.max(rival))
         }
         // This node may have lost its disk.
-        None => new(Taken::default(), claim.had_twin, false),
+        None if claim.had_twin => new(Taken::default(), Rival::Votes),
+        None => new(Taken::default(), Rival::None),
     };
     if claim.needs_votes {
         let (until, early_in) = (Some(claim.slot), claim.has_signed_early.then_some(claim.slot));
         grant.before_votes.get_or_insert(Taken { until, early_in, lost_in: None });
     }
-    grant.is_contested &= !claim.has_won;
-    grant.follows_lease &= !claim.has_won;
+    if claim.has_won {
+        grant.rival = Rival::None;
+    }
     grant.taken = taken::corrected(grant.taken, cx.members);
     Some(grant)
 }
 
-/// What the `last` holder may have signed by the time of another's claim.
-fn taken_by(cx: &Cx, last: Grant, claim: &Claim) -> Taken {
-    let present = taken::present(cx.members);
-    let (present, none) = (Some(present.max(claim.slot)), Taken::default());
+/// What the `last` holder may have signed by the slot of another's claim.
+fn taken_by(cx: &Cx, last: Grant, claim: &Claim, claimed_in: Slot) -> Taken {
+    let (present, none) = (Some(claimed_in), Taken::default());
     match last.before_votes {
         _ if last.holder.socket == claim.holder.socket => Taken { lost_in: present, ..none },
         Some(before) if !cx.members.follows_clock() => {

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use swell_types::membership::Turn;
 use swell_types::seam::{Command, Links};
-use swell_types::wire::grants::{Taken, Terms};
+use swell_types::wire::grants::{Rival, Taken, Terms};
 use swell_types::wire::signing::{Signing, Testimony};
 use swell_types::{Membership, PeerId, Slot, Time, quorum};
 
@@ -75,17 +75,15 @@ pub(crate) struct Grants {
 #[derive(Clone, Copy, Debug)]
 struct Held {
     taken: Taken,
-    /// True if an earlier holder may have other validators' grants, and if those may be leases.
-    is_contested: bool,
-    follows_lease: bool,
+    rival: Rival,
     lease_end: Time,
     /// True while the link lasts on which the lease began.
     is_renewed: bool,
 }
 
 impl Grants {
-    pub fn new(now: Time, nonce: [u8; 16]) -> Self {
-        Self { nonce, sampled: Sampled::new(now), ..Self::default() }
+    pub fn new(nonce: [u8; 16]) -> Self {
+        Self { nonce, ..Self::default() }
     }
 
     /// True if this process has the right to sign in the set of `slot`, though perhaps only later slots.
@@ -132,9 +130,9 @@ impl Grants {
     /// True if a process with another disk and socket has had the key since this disk's last process. One
     /// validator's word is enough if that process `had_twin`.
     pub fn follow_twin(&self, had_twin: bool, members: &Membership) -> bool {
-        let contested = || self.held.iter().filter(|(_, it)| it.is_contested);
+        let contested = || self.held.iter().filter(|(_, it)| it.rival != Rival::None);
         let elsewhere =
-            contested().filter(|(_, it)| it.taken.until.max(it.taken.early_in) > it.taken.lost_in);
+            contested().filter(|(_, it)| taken::covers(it.taken, members.slot(), true, members));
         (had_twin && contested().next().is_some())
             || quorum::Weight::of(members.current_epoch(), elsewhere.map(|it| *it.0))
                 .includes_honest()
@@ -160,7 +158,7 @@ impl Grants {
             && quorum::is_large(members.epoch_of(slot).unwrap_or(members.current_epoch()))
     }
 
-    /// True if the grants that pass the test are a quorum of the set of `slot`. Contested ones count only if they
+    /// True if the grants that pass the test are a quorum of the set of `slot`. Those with a rival count only if they
     /// leave no quorum for an earlier holder.
     fn is_quorum(
         &self,
@@ -173,14 +171,14 @@ impl Grants {
             return members.count_others(epoch) == 0;
         };
         let passed = |peer| self.held.get(&peer).filter(|it| test(peer, it));
-        let is_settled = |peer| passed(peer).is_some_and(|it| !it.is_contested);
+        let is_settled = |peer| passed(peer).is_some_and(|it| it.rival <= Rival::Replaced);
         let has_passed = |peer| passed(peer).is_some();
         // A twin needs only most of the voters to take the key from this disk's last process.
         let may_lease =
             || !(self.needs_votes || self.needs_voters && voters.is_majority(|it| !is_settled(it)));
         voters.is_majority(is_settled)
             || (may_lease() && voters.has_two_thirds(is_settled))
-            || voters.can_revoke(|peer| passed(peer).is_some_and(|it| !it.follows_lease))
+            || voters.can_revoke(|peer| passed(peer).is_some_and(|it| it.rival != Rival::Lease))
             || (voters.can_revoke(has_passed) && voters.leaves_no_quorum(has_passed))
     }
 
@@ -218,20 +216,10 @@ impl Grants {
         self.forget_lapsed(now, members);
         let terms = self.terms.remove(&peer).unwrap_or_default();
         self.support.on_answer(now, peer, terms);
-        let (taken, is_contested, follows_lease) = match terms {
-            Terms::Granted { taken, is_contested } => (taken, is_contested, is_contested),
-            Terms::Passed { taken } => (taken, true, false),
-            _ => return,
-        };
+        let Terms::Granted { taken, rival } = terms else { return };
         self.votes.on_answer(peer, said, members);
         if self.needs_votes || said.nonce == self.nonce {
-            let held = Held {
-                taken,
-                is_contested,
-                follows_lease,
-                lease_end: now + LEASE,
-                is_renewed: true,
-            };
+            let held = Held { taken, rival, lease_end: now + LEASE, is_renewed: true };
             self.held.insert(peer, held);
         }
     }
@@ -321,7 +309,8 @@ impl Grants {
                 || !voters.leaves_no_quorum(|peer| renewed.contains(&peer));
             for &peer in linked.iter().filter(|&&peer| voters.is_in_set(peer)) {
                 let held = self.held.get(&peer).filter(|it| it.is_renewed);
-                let has_won = is_active && has_quorum && held.is_some_and(|it| it.is_contested);
+                let has_won =
+                    is_active && has_quorum && held.is_some_and(|it| it.rival != Rival::None);
                 let is_lacking = match held {
                     Some(it) => taken::corrected(it.taken, members) != it.taken,
                     None => !has_quorum || (wants_all && voters.includes(peer)),

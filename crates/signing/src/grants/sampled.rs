@@ -4,7 +4,7 @@
 //! knows of an earlier holder, it revokes that holder's lease by waiting it out. With a partition or a twin in
 //! sight, it turns to its voters after all.
 
-use swell_types::wire::grants::{Taken, Terms};
+use swell_types::wire::grants::{Rival, Taken, Terms};
 use swell_types::{Membership, Slot, Time};
 
 use super::{LEASE, REVOCATION, taken};
@@ -16,7 +16,8 @@ pub(crate) struct Sampled {
     pub is_partitioned: bool,
     /// True if a witness has shown that the disk is old or emptied. Nobody's word alone can hold up any other disk.
     pub is_disk_stale: bool,
-    lease_end: Time,
+    has_evidence: bool,
+    lease_end: Option<Time>,
     /// When a witness first said that another process has the key.
     held_at: Option<Time>,
     /// What witnesses have said of earlier holders.
@@ -26,15 +27,16 @@ pub(crate) struct Sampled {
 }
 
 impl Sampled {
-    pub fn new(now: Time) -> Self {
-        Self { lease_end: now + LEASE, ..Self::default() }
+    /// The first inquiry that a quorum answers begins the lease.
+    pub fn on_quorum(&mut self, now: Time) {
+        self.lease_end.get_or_insert(now + LEASE);
     }
 
     pub fn on_terms(&mut self, now: Time, members: &Membership, terms: Terms) {
         let present = taken::present(members);
         match terms {
             Terms::Held { .. } => self.held_at = self.held_at.or(Some(now)),
-            Terms::Granted { taken: said, is_contested: true } | Terms::Passed { taken: said } => {
+            Terms::Granted { taken: said, rival } if rival != Rival::None => {
                 self.first_in.get_or_insert(present);
                 let Taken { until, early_in, lost_in } = &mut self.taken;
                 *until = (*until).max(said.until.min(self.first_in));
@@ -47,8 +49,9 @@ impl Sampled {
 
     /// `has_evidence` is false after a pause, when the contacts show only what was before it.
     pub fn review(&mut self, now: Time, members: &Membership, has_evidence: bool) {
+        self.has_evidence = has_evidence;
         if has_evidence && !self.is_partitioned {
-            self.lease_end = now + LEASE;
+            self.lease_end = Some(now + LEASE);
         }
         if self.held_at.is_some_and(|at| now - at < REVOCATION) {
             let present = taken::present(members);
@@ -61,12 +64,12 @@ impl Sampled {
     }
 
     pub fn has_lease(&self, now: Time) -> bool {
-        now < self.lease_end
+        Some(now) < self.lease_end
     }
 
     /// True once half of the lease has passed with no quorum in sight.
     pub fn is_ending(&self, now: Time) -> bool {
-        self.is_partitioned && !self.has_lease(now + LEASE / 2)
+        self.has_evidence && self.is_partitioned && !self.has_lease(now + LEASE / 2)
     }
 
     pub fn is_revoking(&self, now: Time) -> bool {

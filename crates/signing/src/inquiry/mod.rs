@@ -153,6 +153,11 @@ impl Inquiry {
                 || quorum.is_sample_carried(|it| near.contains(it.0)))
     }
 
+    /// True if two thirds of a set's stake, or its sample, have answered.
+    pub fn has_quorum(&self) -> bool {
+        self.has_answers() && self.sets.values().any(|it| it.awaited().is_none())
+    }
+
     /// True if the answers so far allow some slots in the set of `slot`.
     pub fn has_verdict(&self, slot: Slot, members: &Membership) -> bool {
         match members.epoch_of(slot).and_then(|epoch| self.sets.get(&epoch.first_slot())) {

@@ -1,7 +1,7 @@
 //! A key passes from one process to the next only through its peers' synced grants.
 
 use swell_signing::{LEASE, REVOCATION};
-use swell_types::wire::grants::{Holder, Taken, Terms};
+use swell_types::wire::grants::{Holder, Rival, Taken, Terms};
 
 use super::gaps::{started, unlink};
 use super::takeovers::{pair, take_over};
@@ -160,7 +160,7 @@ fn a_liar_takes_no_turn_with_its_terms() {
     for size in [4, 300] {
         for terms in [
             Terms::Held { holder: Holder::of_nonce([1; 16]) },
-            Terms::Granted { taken, is_contested: true },
+            Terms::Granted { taken, rival: Rival::Lease },
         ] {
             let mut net = Net::with(size, size, false);
             net.begin(10);
@@ -429,4 +429,95 @@ fn a_key_behind_nat_goes_on_with_few_voters_and_the_rest_cannot_take_it() {
 fn a_key_goes_on_without_one_rich_validator_and_that_one_cannot_give_it_away() {
     let nets = [(); 2].map(|()| running_with(7, 7, |all| all[1].stake = 20));
     assert_eq!(who_signs_when_parted(nets, 1..2), [true, false]);
+}
+
+/// Of four validators one is down, and the active processes of two others end together.
+fn two_spares_take_over(are_stops_clean: bool, are_restarted: bool) -> bool {
+    let mut net = Net::new(4);
+    let link_all = |net: &mut Net| (0..2).for_each(|index| net.link(index, index + 1..3));
+    link_all(&mut net);
+    net.run(10.0);
+    net.begin(20);
+    let spares = [0, 1].map(|index| {
+        let mut spare = net.process(index);
+        twins::introduce(&mut net.nodes[index], &mut spare, net.now);
+        spare
+    });
+    net.run(2.0);
+    for (index, spare) in spares.into_iter().enumerate() {
+        if are_stops_clean {
+            net.stop(index);
+        }
+        net.wipe(index);
+        net.nodes[index] = spare;
+    }
+    net.run(2.0);
+    (0..2).filter(|_| are_restarted).for_each(|index| net.restart(index));
+    link_all(&mut net);
+    net.run(12.0);
+    net.begin(30);
+    net.run(1.0);
+    net.signs(30)
+}
+
+#[test]
+fn two_spares_take_over_together_after_clean_stops_or_once_they_are_restarted() {
+    assert!(two_spares_take_over(true, false) && two_spares_take_over(false, true));
+}
+
+#[test]
+#[should_panic(expected = "they wait for each other")]
+fn known_issue_two_spares_that_need_each_other_take_over_after_crashes() {
+    assert!(two_spares_take_over(false, false), "they wait for each other");
+}
+
+#[test]
+fn voters_whose_chains_replay_do_not_give_a_slot_to_both_twins() {
+    let (mut net, spare) = pair(4, 4, false);
+    net.begin(11);
+    net.run(0.5);
+    assert!(net.signs(11));
+    net.slot = 10;
+    for index in 1..3 {
+        net.restart(index);
+        net.nodes[index].signer.on_reached(11);
+    }
+    take_over(&mut net, spare, 1..4);
+    net.run(10.0);
+    for slot in [11, 12] {
+        net.begin(slot);
+        net.run(2.0);
+        assert_eq!(net.signs(slot), slot == 12);
+    }
+}
+
+#[test]
+fn in_a_large_set_a_process_that_starts_in_a_minority_has_no_lease() {
+    let mut net = Net::new(300);
+    net.nodes[0].signer.on_partitioned(true);
+    net.link(0, [1]);
+    net.run(8.0);
+    assert!(net.nodes[0].signer.has_evidence(net.now) && !net.signs(20));
+}
+
+#[test]
+fn among_three_a_copy_of_a_running_nodes_disk_does_not_sign_with_one_peer() {
+    let mut net = running_with(3, 3, |_| {});
+    let mut copy = net.process(0);
+    copy.read_disk_of(&net.nodes[0], net.now);
+    take_over(&mut net, copy, [1]);
+    net.run(60.0);
+    assert!(!net.signs(20));
+    net.link(0, [2]);
+    net.run(1.0);
+    assert!(net.signs(20));
+}
+
+#[test]
+fn a_rich_validator_signs_on_a_new_disk_with_30_percent_offline() {
+    let mut net = running_with(5, 5, |all| all[0].stake = 6);
+    net.wipe(0);
+    net.link(0, [1]);
+    net.run(12.0);
+    assert!(net.signs(20));
 }

@@ -114,3 +114,15 @@ fn known_issue_in_a_large_set_twins_do_not_both_sign_if_each_takes_half_for_a_qu
     });
     assert!(signs != [true; 2], "both would sign");
 }
+
+#[test]
+#[should_panic(expected = "both would sign")]
+fn known_issue_among_three_twins_that_begin_with_one_peer_each_do_not_both_sign() {
+    let sides = [1, 2].map(|peer| {
+        let mut net = Net::new(3);
+        net.link(0, [peer]);
+        net.run(30.0);
+        net.signs(20)
+    });
+    assert!(sides != [true; 2], "both would sign");
+}

@@ -87,6 +87,23 @@ wire_struct! {
 }
 
 wire_enum! {
+    /// What a key's earlier holder may still have at other validators. The least comes first.
+    #[derive(Copy, PartialOrd, Ord)]
+    pub enum Rival {
+        /// There is none, or the present holder is its heir.
+        0 => None,
+        /// Nothing, since the present holder has its socket. No other process can say that.
+        4 => Replaced,
+        /// Nothing, since it has given the key back.
+        3 => Stopped,
+        /// Votes, but no lease.
+        2 => Votes,
+        /// Leases.
+        1 => Lease,
+    }
+}
+
+wire_enum! {
     /// What an answer grants. An answer with no terms grants the key for every slot.
     #[derive(Copy)]
     pub enum Terms {
@@ -94,20 +111,18 @@ wire_enum! {
         0 => Held { holder: Holder },
         /// Nothing, since the grant is not on the sender's disk.
         1 => Unsaved,
-        /// The key, for all other slots. It is contested until the asker [has won](Claim::has_won).
-        2 => Granted { taken: Taken, is_contested: bool },
+        /// The key, for all other slots. It has no rival once the asker [has won](Claim::has_won).
+        2 => Granted { taken: Taken, rival: Rival },
         /// Nothing, since the sender has stood by, and has yet to take over its own key.
         3 => Spare,
         /// Nothing, since the sender's own twin may have taken over.
         4 => InDoubt,
-        /// Like a contested `Granted`, but no earlier holder has a lease.
-        5 => Passed { taken: Taken },
     }
 }
 
 impl Default for Terms {
     fn default() -> Self {
-        Self::Granted { taken: Taken::default(), is_contested: false }
+        Self::Granted { taken: Taken::default(), rival: Rival::None }
     }
 }
 
@@ -123,10 +138,8 @@ wire_struct! {
         pub released: Option<Taken>,
         /// What the holder must not sign.
         pub taken: Taken,
-        /// True if an earlier holder may still have other validators' grants.
-        pub is_contested: bool,
-        /// True if those may be leases.
-        pub follows_lease: bool,
+        /// What earlier holders may still have at other validators.
+        pub rival: Rival,
     }
 }
 

@@ -1,6 +1,6 @@
 //! One example of each message of custody and signing, for the golden vectors.
 
-use swell_types::wire::grants::{Claim, Holder, Lease, Taken, Terms};
+use swell_types::wire::grants::{Claim, Holder, Lease, Rival, Taken, Terms};
 use swell_types::wire::lookup::*;
 use swell_types::wire::repair::*;
 use swell_types::wire::signing::*;
@@ -130,7 +130,7 @@ fn signings(header: Header) -> Vec<(&'static str, Control)> {
             Signing::SignedAnswer { witness: key, testimony: testimony.clone(), signature },
         ),
         ("Signing::Claim", Signing::Claim { claim }),
-        ("Signing::Terms", Signing::Terms { terms: Terms::Granted { taken, is_contested: true } }),
+        ("Signing::Terms", Signing::Terms { terms: Terms::Granted { taken, rival: Rival::Lease } }),
         ("Signing::Release", Signing::Release { taken }),
         ("Signing::GapAnswer", Signing::GapAnswer { testimony: testimony.clone(), missed: 300 }),
         (
