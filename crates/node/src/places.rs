@@ -23,6 +23,16 @@ pub fn of_directory(path: &Path) -> Place {
     name(path, "")
 }
 
+/// A name of that directory that outlasts a reboot or a move of its volume, and not a copy of its files.
+pub fn origin(path: &Path) -> Place {
+    let birth = path.metadata().ok().map(|it| {
+        let age = it.created().ok().and_then(|at| at.duration_since(std::time::UNIX_EPOCH).ok());
+        age.filter(|age| !age.is_zero()).map_or(u128::from(it.ino()), |age| age.as_nanos())
+    });
+    let [a, b, c, d, ..] = *blake3::hash(&birth.unwrap_or(0).to_le_bytes()).as_bytes();
+    [a, b, c, d]
+}
+
 fn name(path: &Path, within: &str) -> Place {
     let hash = || -> io::Result<[u8; 32]> {
         let (boot, file) =

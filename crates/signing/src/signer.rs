@@ -481,15 +481,16 @@ impl Signer {
         let mut held = members.expired_since(0).iter().chain(members.epochs());
         self.config.has_had_peers |= held
             .any(|epoch| epoch.first_slot() <= members.slot() && members.count_others(epoch) > 0);
-        self.on_reached(members.slot());
+        self.witness.grantor.reached = self.witness.grantor.reached.max(members.slot());
         self.witness.on_chain(cx!(self, now, members));
         self.wake(now, members);
         self.review(now, members);
     }
 
-    /// This node or an earlier process has been in this slot.
+    /// An earlier process has been in this slot, and in no later one.
     pub fn on_reached(&mut self, slot: Slot) {
         self.witness.grantor.reached = self.witness.grantor.reached.max(slot);
+        self.witness.grantor.stopped_in = Some(self.witness.grantor.reached);
     }
 
     /// Takes what peers have shown of this node's slot and validator set.
@@ -513,7 +514,9 @@ impl Signer {
                 self.start.follows_stop |= file.is_final;
                 self.witness.may_follow_twin = self.claimant.had_twin && !self.has_held_grants;
             }
-            GrantNews::Saved => self.witness.answer_due(cx!(self, now, members)),
+            GrantNews::Saved | GrantNews::Failed => {
+                self.witness.answer_due(cx!(self, now, members))
+            }
             GrantNews::Read(None) | GrantNews::Unread => {}
         }
     }

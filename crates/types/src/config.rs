@@ -58,6 +58,8 @@ pub struct Config {
     pub socket: Place,
     /// This process's data directory, likewise.
     pub directory: Place,
+    /// That directory, by a name that outlasts a reboot. By default every directory has the same.
+    pub origin: Place,
     /// True if a validator set that has begun, even one that has expired, has another validator.
     pub has_had_peers: bool,
     /// The keys of a follower's upstreams. Upstream `i` is `PeerId(i)`. A validator has none.
@@ -92,6 +94,7 @@ impl Config {
             has_run: false,
             socket: place,
             directory: place,
+            origin: Place::default(),
             has_had_peers: false,
             upstreams: Vec::new(),
             seed,

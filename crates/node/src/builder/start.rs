@@ -44,6 +44,7 @@ impl Builder {
         let socket = self.socket.map_or_else(|| bind(self.listen), Ok)?;
         let (local_addr, max_block_bytes) = (socket.local_addr(), config.max_block_bytes);
         config.socket = places::of_socket(local_addr);
+        config.origin = places::origin(&self.data_dir);
         config.directory = places::of_directory(&self.data_dir);
         let settings = Settings::of(&config, self.genesis_unix_ms);
         let clients = Clients::new(calendar);

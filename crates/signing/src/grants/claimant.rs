@@ -12,6 +12,7 @@ use swell_types::{Config, PeerId, Slot, Time};
 pub(crate) struct Claimant {
     pub holder: Holder,
     directory: Place,
+    pub origin: Place,
     /// The earlier processes of this disk, newest first. The guard has what they signed, so this one is their *heir*.
     ancestors: Vec<(ProcessId, Place)>,
     /// True if it has ever had an ancestor.
@@ -39,6 +40,7 @@ impl Claimant {
         Self {
             holder: Holder { process, socket: config.socket },
             directory: config.directory,
+            origin: config.origin,
             ancestors: Vec::new(),
             is_heir: false,
             needs_votes: false,
@@ -57,6 +59,10 @@ impl Claimant {
         if file.processes.0.iter().all(|it| it.0 != self.holder.process) {
             (self.ancestors, self.had_twin) = (file.processes.0.clone(), file.has_twin);
             self.is_heir = true;
+            // The guard of a copy lacks what its process signed afterwards.
+            if file.origin != self.origin && !file.is_final {
+                self.ancestors.clear();
+            }
             // A directory may be moved once its process has stopped.
             if let Some((_, directory)) = self.ancestors.first_mut().filter(|_| file.is_final) {
                 *directory = self.directory;
@@ -149,7 +155,7 @@ impl Claimant {
             slot,
             ancestors: List(ancestors.collect()),
             needs_votes: self.needs_votes,
-            has_signed_early: self.last_used > Some(slot),
+            last_used: self.last_used,
             twin: ended.map(|it| (it, Lease::Used)).or(self.twin),
             had_twin: self.had_twin,
             has_won,

@@ -22,6 +22,7 @@ use swell_types::{PeerId, PublicKey, Slot, Time};
 use super::authority::Authority;
 use super::claimant::Claimant;
 use super::{REVOCATION, taken};
+use crate::slots::could_sign;
 use crate::{Cx, Output};
 
 /// An answer waits this long for the disk. It then goes with no grant, since its evidence is needed too.
@@ -38,6 +39,8 @@ pub enum GrantNews {
     Read(Option<Box<GrantFile>>),
     /// The last [`Output::Grants`] is synced. No other comes until then.
     Saved,
+    /// That write has failed, and will be tried again.
+    Failed,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -45,6 +48,8 @@ pub(crate) struct Grantor {
     started_at: Time,
     /// The highest slot that this node has been in. Its chain may be replaying earlier ones.
     pub reached: Slot,
+    /// The highest slot of earlier processes.
+    pub stopped_in: Option<Slot>,
     pub authority: Authority,
     /// When the last claim came that has been refused for want of authority.
     pub doubted_since: Option<Time>,
@@ -53,6 +58,7 @@ pub(crate) struct Grantor {
     left_at: BTreeMap<PublicKey, Time>,
     askers: BTreeMap<PeerId, Asker>,
     is_unread: bool,
+    is_failing: bool,
     /// The keys whose grants have changed since the disk was last given the file, and those in the file that it is writing.
     unsaved: BTreeSet<PublicKey>,
     saving: Option<BTreeSet<PublicKey>>,
@@ -89,7 +95,8 @@ impl Grantor {
                     }
                 }
             }
-            GrantNews::Saved => self.saving = None,
+            GrantNews::Saved => (self.saving, self.is_failing) = (None, false),
+            GrantNews::Failed => self.is_failing = true,
         }
     }
 
@@ -146,7 +153,8 @@ impl Grantor {
         let mut due = Vec::new();
         for (&peer, Asker { key, waiting, .. }) in &mut self.askers {
             let is_saved = || !self.saving.iter().chain([&self.unsaved]).any(|it| it.contains(key));
-            let over = waiting.extract_if(.., |it| is_saved() || now - it.1 >= SYNC_PATIENCE);
+            let over = waiting
+                .extract_if(.., |it| self.is_failing || is_saved() || now - it.1 >= SYNC_PATIENCE);
             due.extend(over.map(|(nonce, _)| (peer, nonce)));
         }
         due
@@ -161,6 +169,14 @@ impl Grantor {
         }
         let left_at = self.left_at.get(key).copied().unwrap_or(self.started_at);
         let claimed_in = taken::present(cx.members).max(self.reached).max(claim.slot);
+        // The asker's disk has signed since this node was last up, and so since the holder on its socket ended.
+        let is_outdated = !self.left_at.contains_key(key)
+            && last.is_some_and(|it| it.holder.socket == claim.holder.socket)
+            && claim
+                .last_used
+                .zip(self.stopped_in)
+                .is_some_and(|(used, stop)| !could_sign(stop, used, cx.members));
+        let claimed_in = self.stopped_in.filter(|_| is_outdated).unwrap_or(claimed_in);
         let may_have_lease = cx.now - left_at < REVOCATION;
         let Some(grant) = next_grant(cx, last, claim, claimed_in, may_have_lease) else {
             return last.map(|it| Terms::Held { holder: it.holder });
@@ -168,8 +184,8 @@ impl Grantor {
         let is_moved = last.is_some_and(|it| it.holder.socket != grant.holder.socket);
         let needed = match grant.rival != Rival::None && is_moved {
             true => Authority::AsOf(*since),
-            false if claim.needs_votes => Authority::AsOf(Time::ZERO),
-            false => Authority::Spare,
+            false if claim.needs_votes || claim.had_twin => Authority::AsOf(Time::ZERO),
+            false => Authority::InDoubt,
         };
         if self.authority < needed {
             self.doubted_since = self.doubted_since.max(Some(*since));
@@ -181,6 +197,9 @@ impl Grantor {
         }
         // Once a process is the holder, all changes only loosen the grant, and may be forgotten.
         *is_granted |= !self.saving.iter().chain([&self.unsaved]).any(|it| it.contains(key));
+        // A full disk must not stop its peers. It grants a key that has no twin from memory, as if the disk were then lost.
+        *is_granted |=
+            self.is_failing && grant.rival <= Rival::Replaced && needed == Authority::InDoubt;
         let Grant { taken, rival, .. } = grant;
         Some(if *is_granted { Terms::Granted { taken, rival } } else { Terms::Unsaved })
     }
@@ -211,7 +230,9 @@ impl Grantor {
     pub fn file(&self, claimant: &Claimant, is_final: bool) -> Option<Box<GrantFile>> {
         let (processes, has_twin) = (List(claimant.processes()), claimant.has_twin());
         let grants = List(self.grants.iter().map(|(&key, &grant)| (key, grant)).collect());
-        (!self.is_unread).then(|| GrantFile { processes, has_twin, is_final, grants }.into())
+        (!self.is_unread).then(|| {
+            GrantFile { origin: claimant.origin, processes, has_twin, is_final, grants }.into()
+        })
     }
 }
 
@@ -222,7 +243,7 @@ fn first_claim(holder: Holder) -> Claim {
         slot: 0,
         ancestors: List(Vec::new()),
         needs_votes: false,
-        has_signed_early: false,
+        last_used: None,
         twin: None,
         had_twin: false,
         has_won: false,
@@ -273,7 +294,8 @@ fn next_grant(
         None => new(Taken::default(), Rival::None),
     };
     if claim.needs_votes {
-        let (until, early_in) = (Some(claim.slot), claim.has_signed_early.then_some(claim.slot));
+        let (until, early_in) =
+            (Some(claim.slot), (claim.last_used > Some(claim.slot)).then_some(claim.slot));
         grant.before_votes.get_or_insert(Taken { until, early_in, lost_in: None });
     }
     if claim.has_won {

@@ -297,57 +297,6 @@ fn twins_that_start_together_and_split_the_grants_lose_no_slot() {
     assert!(net.signs(10));
 }
 
-/// Validators 0 and 1 have spares. This side of a partition has one process of each, and validator 2.
-fn signs_beside_another_twin(spare_of: usize, reaches_all: bool) -> bool {
-    let mut net = Net::new(4);
-    (0..3).for_each(|index| net.link(index, index + 1..4));
-    net.run(10.0);
-    let spares = [0, 1].map(|index| {
-        let mut spare = net.process(index);
-        twins::introduce(&mut net.nodes[index], &mut spare, net.now);
-        spare
-    });
-    net.run(4.0);
-    net.wipe(spare_of);
-    net.nodes[spare_of] = spares[spare_of].clone();
-    if !reaches_all {
-        net.wipe(3);
-    }
-    net.run(3.0);
-    net.link(spare_of, [1 - spare_of, 2].into_iter().chain(reaches_all.then_some(3)));
-    net.run(3.0);
-    net.begin(20);
-    net.run(1.0);
-    net.signs(20)
-}
-
-#[test]
-fn a_validator_with_a_spare_does_not_vote_on_both_sides_of_a_partition() {
-    assert_ne!([0, 1].map(|spare_of| signs_beside_another_twin(spare_of, false)), [true; 2]);
-    assert_eq!([0, 1].map(|spare_of| signs_beside_another_twin(spare_of, true)), [true; 2]);
-}
-
-#[test]
-fn validators_that_all_have_spares_go_on_after_an_outage_or_a_restart_of_all() {
-    for have_restarted in [false, true] {
-        let mut net = started(4);
-        let link_all = |net: &mut Net| (0..2).for_each(|index| net.link(index, index + 1..3));
-        link_all(&mut net);
-        net.run(10.0);
-        for index in 0..3 {
-            let mut spare = net.process(index);
-            twins::introduce(&mut net.nodes[index], &mut spare, net.now);
-        }
-        net.run(4.0);
-        net.now += Duration::from_secs(30);
-        (0..3).filter(|_| have_restarted).for_each(|index| net.restart(index));
-        link_all(&mut net);
-        net.begin(10);
-        net.run(10.0);
-        assert!(net.signs(10), "{have_restarted}");
-    }
-}
-
 #[test]
 fn after_a_clean_stop_a_new_host_waits_for_nothing_and_loses_only_what_was_signed() {
     let mut net = running();
@@ -431,46 +380,6 @@ fn a_key_goes_on_without_one_rich_validator_and_that_one_cannot_give_it_away() {
     assert_eq!(who_signs_when_parted(nets, 1..2), [true, false]);
 }
 
-/// Of four validators one is down, and the active processes of two others end together.
-fn two_spares_take_over(are_stops_clean: bool, are_restarted: bool) -> bool {
-    let mut net = Net::new(4);
-    let link_all = |net: &mut Net| (0..2).for_each(|index| net.link(index, index + 1..3));
-    link_all(&mut net);
-    net.run(10.0);
-    net.begin(20);
-    let spares = [0, 1].map(|index| {
-        let mut spare = net.process(index);
-        twins::introduce(&mut net.nodes[index], &mut spare, net.now);
-        spare
-    });
-    net.run(2.0);
-    for (index, spare) in spares.into_iter().enumerate() {
-        if are_stops_clean {
-            net.stop(index);
-        }
-        net.wipe(index);
-        net.nodes[index] = spare;
-    }
-    net.run(2.0);
-    (0..2).filter(|_| are_restarted).for_each(|index| net.restart(index));
-    link_all(&mut net);
-    net.run(12.0);
-    net.begin(30);
-    net.run(1.0);
-    net.signs(30)
-}
-
-#[test]
-fn two_spares_take_over_together_after_clean_stops_or_once_they_are_restarted() {
-    assert!(two_spares_take_over(true, false) && two_spares_take_over(false, true));
-}
-
-#[test]
-#[should_panic(expected = "they wait for each other")]
-fn known_issue_two_spares_that_need_each_other_take_over_after_crashes() {
-    assert!(two_spares_take_over(false, false), "they wait for each other");
-}
-
 #[test]
 fn voters_whose_chains_replay_do_not_give_a_slot_to_both_twins() {
     let (mut net, spare) = pair(4, 4, false);
@@ -520,4 +429,49 @@ fn a_rich_validator_signs_on_a_new_disk_with_30_percent_offline() {
     net.link(0, [1]);
     net.run(12.0);
     assert!(net.signs(20));
+}
+
+#[test]
+fn a_copy_of_a_running_nodes_files_inherits_no_told_slot() {
+    let mut net = running();
+    let mut copy = net.configured(0, |config| config.origin = [1; 4]);
+    copy.read_disk_of(&net.nodes[0], net.now);
+    take_over(&mut net, copy, 1..4);
+    net.run(30.0);
+    assert_eq!([net.signs(10), net.signs(12)], [false, true]);
+}
+
+#[test]
+fn a_peer_that_has_missed_a_new_disk_withholds_no_later_slot() {
+    let mut net = running();
+    net.wipe(0);
+    net.link(0, 1..3);
+    net.run(4.0);
+    net.begin(30);
+    let last = net.nodes[0].clone();
+    net.wipe(0);
+    net.nodes[0] =
+        net.configured(0, |it| (it.socket, it.last_signed) = (last.config.socket, Some(29)));
+    net.nodes[0].read_disk_of(&last, net.now);
+    net.restart(3);
+    net.nodes[3].signer.on_reached(10);
+    net.begin(30);
+    net.link(0, 2..4);
+    net.run(12.0);
+    assert!(net.signs(30));
+}
+
+#[test]
+fn a_full_disk_grants_a_key_to_its_first_process_and_moves_none() {
+    let mut net = started(4);
+    let Node { signer, members, is_stalled, .. } = &mut net.nodes[1];
+    *is_stalled = true;
+    signer.on_grant_news(net.now, members, &GrantNews::Failed);
+    net.link(0, 1..3);
+    net.run(12.0);
+    assert!(net.signs(10));
+    let spare = net.process(0);
+    take_over(&mut net, spare, 1..3);
+    net.run(30.0);
+    assert!(!net.signs(20));
 }

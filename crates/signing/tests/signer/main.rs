@@ -6,6 +6,7 @@ mod grants;
 mod limits;
 mod model;
 mod searches;
+mod spares;
 mod starts;
 mod takeovers;
 mod twins;

@@ -97,7 +97,9 @@ impl Grants {
         let outcome = outcome.and_then(|()| disk.sync_names());
         let mut state = locked(&self.state);
         state.is_due |= outcome.is_err();
-        if !state.is_due && std::mem::take(&mut state.is_awaited) {
+        if outcome.is_err() && state.is_awaited {
+            state.saved = Some(GrantNews::Failed);
+        } else if !state.is_due && std::mem::take(&mut state.is_awaited) {
             state.saved = Some(GrantNews::Saved);
         }
         outcome

@@ -62,8 +62,8 @@ wire_struct! {
         pub ancestors: List<(ProcessId, bool), MAX_ANCESTORS>,
         /// True if it will sign only slots for which it has votes.
         pub needs_votes: bool,
-        /// True if it has begun to sign for a later slot than `slot`.
-        pub has_signed_early: bool,
+        /// The last slot that it or an ancestor has begun to sign.
+        pub last_used: Option<Slot>,
         /// Another process of the key, and what that has said of its lease.
         pub twin: Option<(ProcessId, Lease)>,
         /// True if the last process of its disk had a twin.
@@ -146,6 +146,8 @@ wire_struct! {
 wire_struct! {
     /// All that a disk has about grants.
     pub struct GrantFile {
+        /// The directory in which this file was written. A copy of the files is in another.
+        pub origin: Place,
         /// The last processes that have run on this disk, newest first, each with its data directory.
         pub processes: List<(ProcessId, Place), MAX_ANCESTORS>,
         /// True if another process may have been active since the last of those.

@@ -104,7 +104,7 @@ fn signings(header: Header) -> Vec<(&'static str, Control)> {
         slot: 300,
         ancestors: List(vec![([3; 8], true)]),
         needs_votes: true,
-        has_signed_early: false,
+        last_used: None,
         twin: Some(([4; 8], Lease::Unused)),
         had_twin: true,
         has_won: false,

@@ -1,0 +1,100 @@
+//! Several validators have spares.
+
+use super::gaps::started;
+use super::*;
+
+/// Validators 0 and 1 have spares. This side of a partition has one process of each, and validator 2.
+fn signs_beside_another_twin(spare_of: usize, reaches_all: bool) -> bool {
+    let mut net = Net::new(4);
+    (0..3).for_each(|index| net.link(index, index + 1..4));
+    net.run(10.0);
+    let spares = [0, 1].map(|index| {
+        let mut spare = net.process(index);
+        twins::introduce(&mut net.nodes[index], &mut spare, net.now);
+        spare
+    });
+    net.run(4.0);
+    net.wipe(spare_of);
+    net.nodes[spare_of] = spares[spare_of].clone();
+    if !reaches_all {
+        net.wipe(3);
+    }
+    net.run(3.0);
+    net.link(spare_of, [1 - spare_of, 2].into_iter().chain(reaches_all.then_some(3)));
+    net.run(3.0);
+    net.begin(20);
+    net.run(1.0);
+    net.signs(20)
+}
+
+#[test]
+fn a_validator_with_a_spare_does_not_vote_on_both_sides_of_a_partition() {
+    assert_ne!([0, 1].map(|spare_of| signs_beside_another_twin(spare_of, false)), [true; 2]);
+    assert_eq!([0, 1].map(|spare_of| signs_beside_another_twin(spare_of, true)), [true; 2]);
+}
+
+#[test]
+fn validators_that_all_have_spares_go_on_after_an_outage_or_a_restart_of_all() {
+    for have_restarted in [false, true] {
+        let mut net = started(4);
+        let link_all = |net: &mut Net| (0..2).for_each(|index| net.link(index, index + 1..3));
+        link_all(&mut net);
+        net.run(10.0);
+        for index in 0..3 {
+            let mut spare = net.process(index);
+            twins::introduce(&mut net.nodes[index], &mut spare, net.now);
+        }
+        net.run(4.0);
+        net.now += Duration::from_secs(30);
+        (0..3).filter(|_| have_restarted).for_each(|index| net.restart(index));
+        link_all(&mut net);
+        net.begin(10);
+        net.run(10.0);
+        assert!(net.signs(10), "{have_restarted}");
+    }
+}
+
+/// Of four validators one is down, and the active processes of two others end together.
+fn two_spares_take_over(are_stops_clean: bool, restarted: usize) -> bool {
+    let mut net = Net::new(4);
+    let link_all = |net: &mut Net| (0..2).for_each(|index| net.link(index, index + 1..3));
+    link_all(&mut net);
+    net.run(10.0);
+    net.begin(20);
+    let spares = [0, 1].map(|index| {
+        let mut spare = net.process(index);
+        twins::introduce(&mut net.nodes[index], &mut spare, net.now);
+        spare
+    });
+    net.run(2.0);
+    for (index, spare) in spares.into_iter().enumerate() {
+        if are_stops_clean {
+            net.stop(index);
+        }
+        net.wipe(index);
+        net.nodes[index] = spare;
+    }
+    net.run(2.0);
+    (0..restarted).for_each(|index| net.restart(index));
+    link_all(&mut net);
+    net.run(12.0);
+    net.begin(30);
+    net.run(1.0);
+    net.signs(30)
+}
+
+#[test]
+fn two_spares_take_over_together_after_clean_stops_or_once_they_are_restarted() {
+    assert!(two_spares_take_over(true, 0) && two_spares_take_over(false, 2));
+}
+
+#[test]
+#[should_panic(expected = "they wait for each other")]
+fn known_issue_two_spares_that_need_each_other_take_over_after_crashes() {
+    assert!(two_spares_take_over(false, 0), "they wait for each other");
+}
+
+#[test]
+fn a_spare_that_restarts_gets_no_grant_from_another_that_has_yet_to_take_over() {
+    assert!(!two_spares_take_over(false, 1), "both active processes may be with the fourth");
+}
