@@ -7,7 +7,7 @@ use bytes::Bytes;
 use swell_fuzz::bytes_of;
 use swell_protocol::wire::signing::TwinFrame;
 use swell_protocol::wire::{Control, Field, Spare};
-use swell_protocol::{Claim, PinRecord};
+use swell_protocol::{AnyCertificate, Claim, PinRecord};
 
 fn check<T: Field + Debug + PartialEq>(bytes: &Bytes) {
     if let Ok(value) = T::read(&mut bytes.clone()) {
@@ -24,4 +24,12 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     check::<Spare>(&bytes);
     check::<Claim>(&bytes);
     check::<PinRecord>(&bytes);
+    let outline = AnyCertificate::outline(bytes.clone());
+    if let Ok(certificate) = AnyCertificate::read(&mut bytes.clone()) {
+        let receipts = match &certificate {
+            AnyCertificate::Receipts(it) => it.receipts.len(),
+            AnyCertificate::Aggregate(_) => 0,
+        };
+        assert_eq!(outline, Ok((*certificate.header(), receipts)));
+    }
 });
