@@ -6,7 +6,7 @@
 
 **Cause.** `supply` took the newest set for one that lasts.
 
-**Fix.** From the fifth height of a set that it lacks, a validator refuses an unwanted supply with `catching_up`. That goes by its own slot, since a chain that lags may have to supply blocks before it learns of the set.
+**Fix.** From the fifth height of a set that it lacks, a validator refuses an unwanted supply with `catching_up`.
 
 **Tests.** `a_validator_that_lacks_the_set_of_its_slot_confirms_no_supply_until_it_has_it`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The debt was offered with a slot 900 ahead. Peers took that for a false slot, gave the block the present one, and signed for the offered one.
 
-**Fix.** A term from a longer retention has a mark, and a peer confirms it only if it really keeps the block so long. It adopts such a term once that fits its retention, or if it has a claim of its own that is nearly as long.
+**Fix.** A term from a longer retention states that, and a peer confirms it only if it really keeps the block so long. It adopts such a term once that fits its retention, or if it has a claim of its own that is nearly as long.
 
 **Tests.** `a_drain_hands_an_earlier_supply_over_only_for_its_whole_term`.
 

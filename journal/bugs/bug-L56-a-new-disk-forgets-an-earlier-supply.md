@@ -6,7 +6,7 @@
 
 **Cause.** A pin's record left out its retention, so keepers and the owner judged it by the present one.
 
-**Fix.** The record has the whole term, with the mark of L55 under its tag. Keepers keep it so long, and the owner takes it back as it is.
+**Fix.** The record states its retention, under its tag. Keepers keep it so long, and the owner takes it back as it is.
 
 **Tests.** `a_new_disk_takes_an_earlier_supply_back_for_its_whole_term`.
 

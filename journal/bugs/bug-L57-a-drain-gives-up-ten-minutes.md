@@ -10,4 +10,4 @@
 
 **Tests.** `a_supply_that_was_promised_for_ten_minutes_is_owed_for_them`.
 
-**Cost.** Such a drain waits for the rest of the ten minutes.
+**Cost.** Such a drain waits until the rest of the ten minutes fits the new retention.

@@ -10,4 +10,4 @@
 
 **Tests.** `an_earlier_published_block_is_owed_for_its_whole_term`.
 
-**Cost.** A replaced disk takes back only what the present retention owes. So after several replacements, a drain can wait for the earlier blocks to near their end.
+**Cost.** The earlier blocks take their room until they end.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use swell_codec::Root;
 use swell_types::{IndexSet, PeerId, Slot, Term, Time};
 
-use crate::ledger::{Lease, Ledger, Left, in_turn};
+use crate::ledger::{Lease, Ledger, Retention, in_turn, plain};
 
 /// After a pass through the open roots, a peer gets the next offer this much later.
 const OFFER_AGAIN: Duration = Duration::from_millis(500);
@@ -34,7 +34,11 @@ pub struct Debt {
     pub is_undated: bool,
     /// True if the node has only a part of the block, and nobody can rebuild it.
     is_waived: bool,
+    /// True while the term is over by the peers' slots. Those may be false, and fall again.
+    is_over: bool,
+    /// True if a longer retention has moved `slot` on from the claims' own, `claimed_slot`, or promises more time.
     is_prolonged: bool,
+    claimed_slot: Slot,
     confirmers: IndexSet,
 }
 
@@ -49,6 +53,7 @@ impl Debt {
         self.until = self.until.max(lease.owed_until);
         self.is_undated |= slot.is_none();
         self.is_prolonged |= lease.is_prolonged;
+        self.claimed_slot = self.claimed_slot.max(lease.claim.slot().unwrap_or(0));
     }
 }
 
@@ -92,20 +97,22 @@ impl Drain {
     }
 
     /// What is left of a debt, once that is known.
-    pub fn term(&self, now: Time, root: Root) -> Option<Term> {
+    pub fn term(&self, now: Time, root: Root, retention: &Retention) -> Option<Term> {
         let debt = self.debts.get(&root).filter(|_| !self.added.contains(&root))?;
-        let slot = (!debt.is_undated).then_some(debt.slot);
-        let left = Left { time: debt.until - now, is_prolonged: debt.is_prolonged };
-        Some(Term { slot, left_ms: left.to_ms() })
+        let slot = (!debt.is_undated).then_some(debt.claimed_slot);
+        let term = retention.stated(slot, debt.slot - debt.claimed_slot, debt.until - now);
+        Some(if debt.is_prolonged { term } else { plain(term) })
     }
 
     /// Gives new debts their terms. Of the others, it lets some follow their pins, which get their slots late, and
-    /// forgets those that `have_ended`. `suffice` says whether some confirmers are enough.
+    /// notes those that `are_over`, and forgets those that `have_ended`.
+    /// `suffice` says whether some confirmers are enough.
     pub fn review(
         &mut self,
         now: Time,
         ledger: &Ledger,
-        have_ended: impl Fn(Root, &Debt) -> bool,
+        are_over: impl Fn(&Debt) -> bool,
+        have_ended: impl Fn(Root) -> bool,
         suffice: impl Fn(&IndexSet) -> bool,
     ) {
         let added = std::mem::take(&mut self.added);
@@ -124,12 +131,17 @@ impl Drain {
             if debt.is_undated && !was_undated {
                 debt.confirmers = IndexSet::EMPTY;
             }
-            if entry.is_none() || have_ended(root, debt) {
+            let was_over = debt.is_over;
+            debt.is_over = !debt.is_undated && are_over(debt);
+            if entry.is_none() || have_ended(root) {
                 self.debts.remove(&root);
                 self.open.remove(&root);
-            } else if debt.is_waived || (is_added && suffice(&debt.confirmers)) {
+            } else if debt.is_waived
+                || debt.is_over
+                || ((is_added || was_over) && suffice(&debt.confirmers))
+            {
                 self.open.remove(&root);
-            } else if debt.confirmers.is_empty() {
+            } else if was_over || debt.confirmers.is_empty() {
                 self.open.insert(root);
             }
         }
@@ -187,7 +199,7 @@ impl Drain {
     /// A peer no longer has a block that it may have confirmed.
     pub fn on_retracted(&mut self, root: Root, peer: PeerId, suffice: impl Fn(&IndexSet) -> bool) {
         let Some(debt) = self.debts.get_mut(&root) else { return };
-        if debt.confirmers.remove(peer.0) && !suffice(&debt.confirmers) {
+        if debt.confirmers.remove(peer.0) && !debt.is_over && !suffice(&debt.confirmers) {
             self.open.insert(root);
         }
     }
@@ -207,7 +219,7 @@ impl Drain {
             if *last.0 != debt.confirmers {
                 last = (&debt.confirmers, suffice(&debt.confirmers));
             }
-            self.open.extend((!last.1 && !debt.is_waived).then_some(root));
+            self.open.extend((!last.1 && !debt.is_waived && !debt.is_over).then_some(root));
         }
     }
 

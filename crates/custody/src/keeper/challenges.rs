@@ -80,7 +80,7 @@ impl Keeper {
         root: Root,
         chunks: &IndexSet,
     ) {
-        if self.drain.term(cx.now, root).is_some()
+        if self.drain.term(cx.now, root, &self.ledger.retention).is_some()
             && validator_key(cx, peer).is_some()
             && chunks.len() as usize <= CHUNKS_PER_CHALLENGE
             && self.ledger.get(root).is_some_and(|entry| chunks.is_subset(&entry.readable()))

@@ -131,6 +131,7 @@ impl Keeper {
         self.count_new_blocks(cx);
         // A node that drains may never be told a slot again.
         let polled = cx.view.poll.filter(|_| !is_slot_guessed(cx) || self.drain.is_on());
+        let polled = self.poll_by_refusals(cx).or(polled);
         let polled = polled.filter(|_| self.dating.has_record || !self.dating.is_disk_unread);
         let known = self.highest_slot().max(cx.frontier());
         let polled = polled.map(|poll| Poll { reached: poll.reached.max(known), ..poll });

@@ -233,6 +233,10 @@ impl Keeper {
             let outlived = owed.filter(|&slot| slot < oldest);
             outrun = Some(outlived.fold(first, Slot::min).max(floor));
         }
+        // A leaver may still owe what it confirmed under a longer retention.
+        let prolonged = [self.ledger.first_prolonged(now), self.records.first_prolonged];
+        let outrun =
+            prolonged.into_iter().flatten().filter(|&slot| slot < oldest).chain(outrun).min();
         let held = held.min(outrun.unwrap_or(held));
         let sets = Some((held, outrun, cx.members.epochs().len()));
         if std::mem::replace(&mut self.expiry.sets, sets) != sets

@@ -81,10 +81,7 @@ impl Keeper {
         let (calendar, slot) = (cx.members.calendar(), cx.members.slot());
         let beyond = calendar.after(slot, calendar.retained());
         let far = calendar.after(slot, MAX_LEAD_RETENTIONS * calendar.retained());
-        let pins = self
-            .ledger
-            .in_slots(far..Slot::MAX)
-            .filter(|it| it.1.claim.signed().is_none() && !it.1.has_shifted_slot());
+        let pins = self.ledger.in_slots(far..Slot::MAX).filter(|it| it.1.claim.signed().is_none());
         let pins = pins.chain(self.ledger.undated().filter(|it| it.1.floor >= far));
         let pins = Vec::from_iter(pins.map(|it| (it.0.commitment.root(), it.1.claim.key())));
         let has_far_records = self.records.latest_slot() >= far;

@@ -22,7 +22,8 @@ use super::{Keeper, letters, validator_key};
 use crate::DiskJob;
 use crate::cx::{Cx, LINGER, PRICE_PER_TICK};
 use crate::drain::{Debt, Drain, NO_TERM, Nonce};
-use crate::ledger::Entry;
+use crate::ledger::{Entry, Left};
+use crate::view::Poll;
 
 /// Blocks are first offered to just enough peers. More are asked each time this has passed: one, and one more for
 /// each so many that it takes to be enough.
@@ -169,6 +170,14 @@ impl Keeper {
         self.handover.refusals.insert(peer, slot);
     }
 
+    /// Nobody answers a leaver's polls, so in a drain the refusals stand in for one. They all came after the last supply.
+    pub(super) fn poll_by_refusals(&self, cx: &Cx) -> Option<Poll> {
+        let asked_at = self.drain.nonce.and_then(|_| self.awaits_poll())?;
+        let own = cx.members.has_left().then(|| cx.members.slot());
+        let reached = self.handover.refused_in(cx).or(own).filter(|_| !cx.is_follower())?;
+        Some(Poll { asked_at, reached, lead: 0, claimed: 0 })
+    }
+
     /// Stops waiting for the parts of blocks that repair has sought in vain, and that have been `lost` since a time.
     /// No peer could ever confirm such a block. A supplied block was confirmed whole, so the drain goes on naming it.
     pub(crate) fn waive_parts(&mut self, lost: impl Fn(Root, Time) -> bool) {
@@ -229,19 +238,19 @@ impl Keeper {
             state.counted_by = counted_by;
             self.drain.recount(|peers| state.suffice(cx, peers));
         }
-        let have_ended = |root, debt: &Debt| {
+        let are_over = |debt: &Debt| {
+            is_term_over(cx, debt.slot, debt.until)
+                || (cx.now >= debt.until && debt.slot < first_retained)
+        };
+        let have_ended = |root| {
             let is_on_disk = |entry: &Entry| !entry.readable().is_empty() || entry.has_unreadable();
             let is_held =
                 ledger.get(root).is_some_and(is_on_disk) || self.saving.buffer.get(root).is_some();
             // A follower confirms only supplies. Nobody takes those over, so they must expire.
             let is_pinned = ledger.get(root).is_some_and(|it| it.lease(ClaimKey::Pinned).is_some());
-            let is_over = is_term_over(cx, debt.slot, debt.until)
-                || (cx.now >= debt.until && debt.slot < first_retained);
-            (!debt.is_undated && is_over)
-                || (cx.is_follower() && !is_pinned)
-                || (!is_held && self.jobs.is_unawaited(root))
+            (cx.is_follower() && !is_pinned) || (!is_held && self.jobs.is_unawaited(root))
         };
-        self.drain.review(cx.now, ledger, have_ended, |peers| state.suffice(cx, peers));
+        self.drain.review(cx.now, ledger, are_over, have_ended, |peers| state.suffice(cx, peers));
     }
 
     pub(super) fn tick_drain(&mut self, cx: &mut Cx) {
@@ -325,7 +334,10 @@ impl Keeper {
             let roots =
                 self.drain.next_offer(cx.now, peer, link == peer, ROOTS_PER_MESSAGE).into_iter();
             let blocks = Vec::from_iter(roots.filter_map(|root| {
-                Some((self.ledger.get(root)?.commitment, self.drain.term(cx.now, root)?))
+                Some((
+                    self.ledger.get(root)?.commitment,
+                    self.drain.term(cx.now, root, &self.ledger.retention)?,
+                ))
             }));
             let (blocks, stamp) = (List(blocks), cx.now.as_nanos());
             let offer = match () {
@@ -362,9 +374,12 @@ impl Keeper {
                 self.drain.on_retracted(root, peer, |peers| self.handover.suffice(cx, peers));
                 continue;
             }
-            let Some(owed) = self.drain.term(cx.now, root) else { continue };
+            let Some(owed) = self.drain.term(cx.now, root, &self.ledger.retention) else {
+                continue;
+            };
             let last_slot = Some(last_slot_kept(cx, owed.slot.unwrap_or(0)));
-            if kept.slot >= last_slot && kept.left_ms >= owed.left_ms {
+            let (has, needs) = (Left::of(kept), Left::of(owed));
+            if kept.slot >= last_slot && has.time >= needs.time && has.heights >= needs.heights {
                 self.drain.on_confirmed(root, peer, |peers| self.handover.suffice(cx, peers));
             } else {
                 self.drain.on_shortfall(cx.now, peer);

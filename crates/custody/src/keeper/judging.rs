@@ -8,6 +8,8 @@
 //! the header only if that is scheduled. Otherwise it does not give it or sign for it, and lists it as unvouched.
 //! Such a listing helps a peer to keep the block, and never to accept the header.
 
+mod prolonged;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -192,7 +194,12 @@ impl Keeper {
         let (block, key) = (header.id(), ClaimKey::Copied(header.slot, header.proposer));
         let entry = self.ledger.get(block.root).filter(|entry| entry.accepted(block).is_none());
         if let Some(lease) = entry.and_then(|entry| entry.lease(key)) {
-            self.claim_copy(cx, header, lease.term(cx.now).left_ms, true);
+            self.claim_copy(
+                cx,
+                header,
+                lease.whole_term(cx.now, &self.ledger.retention).left_ms,
+                true,
+            );
         }
     }
 

@@ -5,14 +5,13 @@
 mod relay;
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use swell_types::seam::Command;
 use swell_types::wire::List;
 use swell_types::wire::repair::{
     HEADERS_PER_PAGE, Items, MAX_PAGES, ROOTS_PER_MESSAGE, Ranges, Repair, Sequel, Topic,
 };
-use swell_types::{BlockId, Checked, Dropped, Header, Offence, PeerId, Slot};
+use swell_types::{BlockId, Checked, Dropped, Header, Offence, PeerId, Slot, Term};
 
 use super::judging::may_lack_set;
 use super::repairing::Round;
@@ -120,8 +119,11 @@ impl Keeper {
                     .epoch_of(block.slot)
                     .is_none_or(|it| it.find(&cx.members.key()).is_some()));
         let mark = u64::from(!vouches) * UNVOUCHED + u64::from(is_bare) * BARE;
-        let lease = entry.leases_of(block).max_by_key(|it| it.owed_until)?;
-        Some((*lease.claim.signed()?, lease.term(cx.now).left_ms.min(UNVOUCHED - 1) + mark))
+        let lease = entry.leases_of(block).max_by_key(|it| (it.owed_slot(), it.owed_until))?;
+        Some((
+            *lease.claim.signed()?,
+            lease.whole_term(cx.now, &self.ledger.retention).left_ms + mark,
+        ))
     }
 
     pub(super) fn on_page(
@@ -187,13 +189,14 @@ impl Keeper {
         let marks = if left_ms < 2 * BARE { left_ms & (BARE | UNVOUCHED) } else { 0 };
         let (vouches, is_bare, left_ms) =
             (marks & UNVOUCHED == 0, marks & BARE > 0, left_ms - marks);
+        let term = self.ledger.retention.bound(Term { slot: Some(header.slot), left_ms });
+        let left = self.listed_time(cx, peer, term);
         let mut holder = Some(peer).filter(|&peer| cx.link(peer).is_some());
         if !self.is_accepted(&header) {
             let known = self.candidates.get(&header).map(|candidate| candidate.header);
             let Some(checked) = known.or_else(|| Checked::header(header, &cx.config.chain)) else {
                 return cx.command(Command::Ban(peer, Offence::BadHeader));
             };
-            let left = Duration::from_millis(left_ms).min(self.ledger.retention.promised());
             self.candidates.add(
                 cx.now,
                 checked,
@@ -214,6 +217,7 @@ impl Keeper {
             }
             self.count_refusal(cx, &header);
         }
+        self.prolong_copy(cx, peer, header, term);
         if is_awaited
             && may_lack_set(cx, header.slot, set_from, [peer])
             && self.servable(root).is_empty()

@@ -6,12 +6,12 @@
 //! A node with no keepers adds [its own records](super::lost_pins) to the same log.
 
 use swell_types::wire::repair::Repair;
-use swell_types::{PeerId, PinRecord, PublicKey, Term};
+use swell_types::{PeerId, PinRecord, PublicKey};
 
 use super::{Keeper, validator_key};
 use crate::DiskJob;
 use crate::cx::Cx;
-use crate::ledger::within_longest;
+use crate::pins::Records;
 
 /// So many messages of one owner may wait for a sync. It sends the others again.
 const MAX_WAITING: usize = 256;
@@ -50,7 +50,9 @@ impl Keeper {
         if !records.is_empty() && !self.records.has_room(owner, owners, self.ledger.claim_count()) {
             return;
         }
-        let records = Vec::from_iter(records.iter().map(|&record| (owner, record)));
+        let records = Vec::from_iter(
+            records.iter().map(|&it| (owner, Records::to_keep(it, &self.ledger.retention))),
+        );
         self.keep_records(cx, &records);
         let waiting = self.recording.waiting.entry((peer, owner)).or_default();
         if waiting.len() < MAX_WAITING {
@@ -61,14 +63,8 @@ impl Keeper {
 
     pub(super) fn keep_records(&mut self, cx: &Cx, records: &[(PublicKey, PinRecord)]) {
         let reached = self.expiry.reached.max(cx.frontier());
-        for &(owner, mut record) in records {
-            let Term { slot, left_ms } = within_longest(record.term, cx);
-            record.term.left_ms = left_ms;
-            // No retention reaches so far, so the record ends as any with a false slot does.
-            if slot != record.term.slot && cx.view.is_caught_up(cx.members) {
-                record.term.left_ms = 0;
-            }
-            self.records.insert(cx.now, (owner, record), reached, &self.ledger.retention);
+        for &record in records {
+            self.records.insert(cx.now, record, reached, &self.ledger.retention);
         }
     }
 

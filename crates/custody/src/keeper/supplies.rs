@@ -13,7 +13,7 @@ use super::repairing::Round;
 use super::{Keeper, validator_key};
 use crate::Output;
 use crate::cx::{Cx, LINGER, PRICE_PER_TICK};
-use crate::ledger::{Entry, Left, PINS, longer, within_longest};
+use crate::ledger::{Entry, Left, PINS};
 use crate::pins::{self, Reach};
 use crate::writes::Supply;
 
@@ -64,16 +64,14 @@ fn has_left(cx: &Cx) -> bool {
     !cx.is_follower() && was_validator && !is_admitted_for(cx, cx.frontier())
 }
 
-/// True if this validator would have left by now, were it not in a set that it lacks. That goes by its own slot, since a
-/// chain that lags may have to supply blocks before it comes to the next set.
-fn may_have_left(cx: &Cx) -> bool {
+/// True if this validator has left by `slot`, unless it is in a set that it lacks.
+fn may_have_left(cx: &Cx, slot: Slot) -> bool {
     let (members, calendar) = (cx.members, cx.members.calendar());
-    let slots =
-        [members.slot(), calendar.before(members.slot(), calendar.kept() - calendar.retained())];
+    let slots = [slot, calendar.before(slot, calendar.kept() - calendar.retained())];
     !cx.is_follower()
         && members.me().is_some()
         && slots.into_iter().all(|slot| lacks_set_of(cx, slot))
-        && members.epoch_of(members.slot()).is_some()
+        && members.epoch_of(slot).is_some()
 }
 
 fn supplied_room(cx: &Cx) -> u64 {
@@ -103,11 +101,13 @@ impl Keeper {
             self.ledger.get(root).and_then(|entry| entry.header(cx.members)).map(|it| it.slot);
         let takes_room = slot.is_none_or(|slot| !cx.members.live_slots().contains(&slot));
         let is_new = takes_room && !self.supplied.contains_key(&root);
+        // A chain that lags may have to supply its own slot's blocks before it comes to the next set.
+        let pinned_in = if takes_room { cx.frontier() } else { cx.members.slot() };
         if self.drain.is_on() {
             self.refuse_supply(cx, supply, SupplyError::Draining);
         } else if has_left(cx) && supply.askers.is_empty() {
             self.refuse_supply(cx, supply, SupplyError::LeftSet);
-        } else if may_have_left(cx) && supply.askers.is_empty() {
+        } else if may_have_left(cx, pinned_in) && supply.askers.is_empty() {
             self.refuse_supply(cx, supply, SupplyError::LacksSet);
         } else if is_new && !self.has_room(cx, &supply.askers) {
             self.refuse_supply(cx, supply, SupplyError::NoRoom);
@@ -292,7 +292,10 @@ impl Keeper {
         let (now, config, ledger) = (cx.now, cx.config, &self.ledger);
         let record_of = |root| {
             let entry = ledger.get(root)?;
-            Some(pins::record(config, entry.commitment, entry.pin_term(now, &ledger.retention)?))
+            let (retention, term) = (&ledger.retention, entry.pin_term(now, &ledger.retention)?);
+            let left = Left::of(term);
+            let term = retention.stated(term.slot, retention.extra_slots(left), left.time);
+            Some(pins::record(config, entry.commitment, term))
         };
         let messages = if cx.links.is_capped { 1 } else { MESSAGES_PER_TICK };
         self.outbox.flush(cx, (peer, messages), record_of);
@@ -332,16 +335,17 @@ impl Keeper {
     /// Returns false if there is no room for it now.
     pub(super) fn on_own_record(&mut self, cx: &mut Cx, peer: PeerId, record: &PinRecord) -> bool {
         let Some(keeper) = validator_key(cx, peer) else { return true };
-        // The tag covers the slot, but not the time.
-        let term = Term { slot: record.term.slot, ..within_longest(record.term, cx) };
+        // The tag covers the slot and the retention, but not the time.
+        let term = self.ledger.retention.bound(record.term);
+        let owed_slot = self.ledger.retention.owed_slot(term);
         let root = record.commitment.root();
         let own_slots = self.ledger.get(root).into_iter().flat_map(|entry| {
             PINS.into_iter().filter_map(|key| Some(entry.lease(key)?.owed_slot()))
         });
         let end = |slot: Option<Slot>| slot.unwrap_or(Slot::MAX);
-        let is_covered = own_slots.map(end).max() >= Some(end(term.slot));
+        let is_covered = own_slots.map(end).max() >= Some(end(owed_slot));
         let oldest = cx.members.calendar().oldest_for_clients(cx.frontier());
-        let is_expired = end(term.slot) < oldest;
+        let is_expired = end(owed_slot) < oldest;
         let is_over = is_expired
             && (Left::of(term).time.is_zero()
                 || self.ledger.tombstones.covers(root, end(term.slot)));
@@ -373,14 +377,8 @@ impl Keeper {
         let mut term = Term { slot: term.slot.or(Self::slot_by_clock(cx)), ..term };
         let root = block.root();
         if let Some(earlier) = self.ledger.get(root).and_then(|it| it.lease(ClaimKey::Adopted)) {
-            term = longer(
-                term,
-                if earlier.has_shifted_slot() {
-                    earlier.whole_term(cx.now)
-                } else {
-                    earlier.term(cx.now)
-                },
-            );
+            let retention = &self.ledger.retention;
+            term = retention.longer(term, earlier.whole_term(cx.now, retention));
         }
         let Term { slot, left_ms } = term;
         self.ledger.claim(cx.now, block, Claim::Adopted { from, slot, left_ms });

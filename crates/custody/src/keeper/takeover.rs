@@ -19,7 +19,7 @@ use super::supplies::{is_admitted_for, least_weight, weight};
 use super::{Keeper, validator_key};
 use crate::cx::Cx;
 use crate::drain::{NO_TERM, Nonce};
-use crate::ledger::{Entry, Lease, Left};
+use crate::ledger::{Entry, Lease, Left, plain};
 
 /// So many offers of one peer may wait for their reads, times the chain's scale. It repeats the others.
 const WAITING_OFFERS: usize = 16;
@@ -112,21 +112,16 @@ fn is_ahead(cx: &Cx, term: Term) -> bool {
     term.slot.is_none_or(|slot| slot > *cx.members.calendar().live(cx.frontier()).end())
 }
 
-/// The same term, for the present retention to cut.
-pub(super) fn plain(term: Term) -> Term {
-    Term { left_ms: Left { is_prolonged: false, ..Left::of(term) }.to_ms(), ..term }
-}
-
 impl Keeper {
     /// True if a claim keeps its root for as much of an offered term as this node ever promises. A slot that the
     /// chain has not reached is covered by a claim which has taken its own slot since the offer.
     fn covers(&self, cx: &Cx, peer: PeerId, lease: &Lease, term: Term) -> bool {
         let (retention, key) = (&self.ledger.retention, validator_key(cx, peer));
-        if let Left { time, is_prolonged: true } = Left::of(term) {
+        if Left::of(term).is_stated() {
             let until = lease.kept_until.min(lease.owed_until + retention.margin());
             return term.slot.is_some()
-                && lease.owed_slot() >= term.slot
-                && cx.now + time <= until.max(cx.now);
+                && lease.owed_slot() >= retention.owed_slot(term)
+                && cx.now + Left::of(term).time <= until.max(cx.now);
         }
         let is_fresh = matches!(lease.claim, Claim::Adopted { from, .. } if Some(from) == key)
             && self
@@ -145,17 +140,19 @@ impl Keeper {
     /// The term for which this node would adopt an offered block. A prolonged one must fit the present retention, or
     /// outlast a prolonged claim of this node's own by no more than that. Otherwise a liar could fill the disk.
     fn grant(&self, cx: &Cx, entry: Option<&Entry>, term: Term) -> Option<Term> {
-        let (retention, Left { time, is_prolonged }) = (&self.ledger.retention, Left::of(term));
-        if !is_prolonged || (!is_ahead(cx, term) && time <= retention.promised()) {
+        let (retention, time) = (&self.ledger.retention, Left::of(term).time);
+        if !Left::of(term).is_stated() {
             return Some(plain(term));
+        }
+        let slot = retention.owed_slot(term)?;
+        let fitted = retention.stated(Some(slot), 0, time);
+        if !is_ahead(cx, fitted) && time <= retention.kept() {
+            return Some(if time <= retention.promised() { plain(fitted) } else { fitted });
         }
         let is_near = |lease: &Lease| {
             lease.is_prolonged
-                && !lease.has_shifted_slot()
-                && term
-                    .slot
-                    .zip(lease.owed_slot())
-                    .is_some_and(|(slot, own)| slot <= last_slot_kept(cx, own))
+                && !matches!(lease.claim, Claim::Adopted { left_ms, .. } if Left::from_ms(left_ms).is_stated())
+                && lease.owed_slot().is_some_and(|own| slot <= last_slot_kept(cx, own))
                 && cx.now + time <= lease.owed_until.max(cx.now) + retention.kept()
         };
         entry?.latest().any(is_near).then_some(term)
@@ -241,7 +238,7 @@ impl Keeper {
         if is_overdue || self.is_full(cx) || !self.take_on_trust(cx, key, root, bytes) {
             return false;
         }
-        let slot = term.slot.filter(|_| !is_ahead(cx, term) || Left::of(term).is_prolonged);
+        let slot = term.slot.filter(|_| !is_ahead(cx, term));
         self.adopt(cx, block, key, Term { slot, ..term });
         true
     }
@@ -341,7 +338,12 @@ impl Keeper {
         blocks.retain(|&block| self.can_confirm(cx, peer, block));
         for (_, term) in &mut blocks {
             term.slot = Some(last_slot_kept(cx, term.slot.unwrap_or(0)));
-            if !Left::of(*term).is_prolonged {
+            if Left::of(*term).is_stated() {
+                // The stated retention is kept, and its heights are signed. The slot must only not fall short.
+                term.slot = term
+                    .slot
+                    .map(|slot| cx.members.calendar().after(slot, Left::of(*term).heights));
+            } else {
                 term.left_ms =
                     term.left_ms.min(self.ledger.retention.promised().as_millis() as u64);
             }

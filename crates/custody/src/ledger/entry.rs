@@ -59,19 +59,18 @@ pub struct Lease {
 
 impl Lease {
     pub fn new(now: Time, claim: Claim, age: Duration, retention: &Retention) -> Self {
-        let (owed, is_prolonged) = match claim {
-            Claim::Adopted { left_ms, .. } if Left::from_ms(left_ms).is_prolonged => {
-                (Left::from_ms(left_ms).time, true)
-            }
+        let left = match claim {
             Claim::Copied { left_ms, .. } | Claim::Adopted { left_ms, .. } => {
-                (Duration::from_millis(left_ms).min(retention.promised()), false)
+                Left::from_ms(left_ms)
             }
-            _ => (retention.promised(), false),
+            _ => Left { time: retention.promised(), ..Left::default() },
         };
+        let is_prolonged = left.is_stated();
+        let owed = if is_prolonged { left.time } else { left.time.min(retention.promised()) };
         Self {
             floor: claim.least_slot(),
-            extra_slots: 0,
-            is_timed: !retention.promised().is_zero(),
+            extra_slots: retention.extra_slots(left),
+            is_timed: left.is_timed || !retention.promised().is_zero(),
             is_prolonged,
             claim,
             on_disk: OnDisk::Absent,
@@ -133,7 +132,10 @@ impl Lease {
 
     /// What is left of the promise.
     pub fn term(&self, now: Time) -> Term {
-        Term { slot: self.claim.slot(), left_ms: (self.owed_until - now).as_millis() as u64 }
+        Term {
+            slot: self.claim.slot(),
+            left_ms: Left { time: self.owed_until - now, ..Left::default() }.to_ms(),
+        }
     }
 
     /// The slot from which the present retention reaches as far as the claim was promised.
@@ -142,14 +144,11 @@ impl Lease {
     }
 
     /// The [`term`](Self::term) for a peer that must know all of it, even if it is prolonged.
-    pub fn whole_term(&self, now: Time) -> Term {
-        let left = Left { time: self.owed_until - now, is_prolonged: self.is_prolonged };
-        Term { slot: self.owed_slot(), left_ms: left.to_ms() }
-    }
-
-    /// True if the claim's slot may be ahead of the chain without being false.
-    pub fn has_shifted_slot(&self) -> bool {
-        matches!(self.claim, Claim::Adopted { left_ms, .. } if Left::from_ms(left_ms).is_prolonged)
+    pub fn whole_term(&self, now: Time, retention: &Retention) -> Term {
+        match self.is_prolonged {
+            true => retention.stated(self.claim.slot(), self.extra_slots, self.owed_until - now),
+            false => self.term(now),
+        }
     }
 
     pub fn is_owed(&self, now: Time, retention: &Retention) -> bool {
@@ -364,7 +363,8 @@ impl Entry {
         counts: impl Fn(&Lease) -> bool,
     ) -> Option<Term> {
         let owed = self.latest().filter(|lease| counts(lease) && lease.is_owed(now, retention));
-        owed.map(|lease| lease.whole_term(now)).reduce(longer)
+        owed.map(|lease| lease.whole_term(now, retention))
+            .reduce(|one, other| retention.longer(one, other))
     }
 
     pub fn has_pin(&self) -> bool {
@@ -412,12 +412,4 @@ impl Entry {
         }
         chunks
     }
-}
-
-/// The shortest term that covers both.
-pub fn longer(one: Term, other: Term) -> Term {
-    let slot = one.slot.zip(other.slot).map(|(one, other)| one.max(other));
-    let (one, other) = (Left::of(one), Left::of(other));
-    let is_prolonged = one.is_prolonged || other.is_prolonged;
-    Term { slot, left_ms: Left { time: one.time.max(other.time), is_prolonged }.to_ms() }
 }

@@ -22,10 +22,10 @@ use swell_codec::{Commitment, Root};
 use swell_types::{Claim, ClaimKey, Header, IndexSet, PublicKey, Restored, Slot, Time};
 
 pub use self::digests::Digests;
-pub use self::entry::{Entry, Lease, OnDisk, PINS, longer};
+pub use self::entry::{Entry, Lease, OnDisk, PINS};
 pub use self::lists::Blocks;
 use self::lists::Lists;
-pub use self::promises::{Left, within_longest};
+pub use self::promises::{Left, plain};
 pub use self::retention::Retention;
 pub use self::tombstones::{Tombstone, Tombstones};
 
@@ -44,7 +44,7 @@ pub struct Ledger {
     /// The claims of expired slots, by the time at which each is next looked at.
     by_time: BTreeSet<(Time, ClaimKey, Root)>,
     lists: Lists,
-    /// Each value of [`Lease::extra_slots`] that the disk has brought.
+    /// Each value of [`Lease::extra_slots`] that a claim has had.
     extra_slots: BTreeSet<u64>,
     /// The lists have what was owed at this time.
     swept_at: Time,
@@ -180,6 +180,7 @@ impl Ledger {
                     saved.or(replaced.saved_slot()).map_or(OnDisk::Absent, OnDisk::Stale);
             }
         }
+        self.extra_slots.extend(Some(lease.extra_slots).filter(|&extra| extra > 0));
         let (claim, is_far) = (lease.claim.clone(), lease.is_far);
         let entry = self.entries.entry(root).or_insert_with(|| {
             Entry::new(commitment, self.tombstones.get(root).and_then(|it| it.is_valid))

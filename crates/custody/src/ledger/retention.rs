@@ -34,6 +34,7 @@ pub struct Retention {
     /// The running time of one retention, with a margin.
     kept: Duration,
     margin: Duration,
+    pub(super) slot_duration: Duration,
     /// The current slot, or the earliest possible one while that is a guess. It stops at the end of the last set.
     slot: Slot,
     confirmed: Slot,
@@ -57,6 +58,7 @@ impl Retention {
             promised: if counts_time { time } else { Duration::ZERO },
             kept: time + margin,
             margin,
+            slot_duration: config.slot_duration,
             slot,
             confirmed: if config.slots_follow_clock { slot } else { 0 },
             jumps: Vec::new(),

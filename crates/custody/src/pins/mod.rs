@@ -45,13 +45,15 @@ pub fn record(config: &Config, commitment: Commitment, term: Term) -> PinRecord 
     let mut record = PinRecord { commitment, tag: [0; 16], term };
     let secret = blake3::derive_key("swell 1 pin records", &config.key.to_bytes());
     let mut statement = config.chain.statement(b"swell pin", place(&record)).to_vec();
-    statement.extend(Left::of(term).is_prolonged.then_some(1));
+    if Left::of(term).is_stated() {
+        statement.extend(Left { time: Default::default(), ..Left::of(term) }.to_ms().to_be_bytes());
+    }
     let mac = blake3::keyed_hash(&secret, &statement);
     record.tag = *mac.as_bytes().first_chunk().expect("32 bytes");
     record
 }
 
-/// True if this node's key has made the record, for this root and this slot.
+/// True if this node's key has made the record, for this root, slot and retention.
 pub fn is_own(config: &Config, given: &PinRecord) -> bool {
     let expected = record(config, given.commitment, given.term);
     u128::from_le_bytes(expected.tag) == u128::from_le_bytes(given.tag)

@@ -18,18 +18,32 @@ const MAX_RECORDS: usize = 1 << 17;
 const CHECKS_PER_TICK: usize = 2048;
 /// The log is replaced this often in a retention, which brings the times in it up to date.
 const REWRITES_PER_RETENTION: u32 = 16;
+/// Added on the disk to the `left_ms` of a record that is [witnessed](Kept::is_witnessed).
+const WITNESSED: u64 = 1 << 48;
 
 #[derive(Clone, Debug)]
 struct Kept {
     record: PinRecord,
     /// The record's slot, or else the latest that this node knew of when the record came.
     slot: Slot,
+    /// By so many slots the record's retention exceeds the present one.
+    extra_slots: u64,
+    /// True if this node had as long a retention when the record came, so that it is no liar's invention.
+    is_witnessed: bool,
     owed_until: Time,
 }
 
 impl Kept {
+    fn owed_slot(&self) -> Slot {
+        self.slot.saturating_add(self.extra_slots)
+    }
+
+    fn prolonged_slot(&self) -> Option<Slot> {
+        (self.is_witnessed && self.extra_slots > 0).then_some(self.slot)
+    }
+
     fn is_in_force(&self, now: Time, retention: &Retention) -> bool {
-        retention.is_owed(now, Some(self.slot), self.owed_until)
+        retention.is_owed(now, Some(self.owed_slot()), self.owed_until)
     }
 
     fn at(&self, now: Time) -> PinRecord {
@@ -55,6 +69,8 @@ pub struct Records {
     owners: BTreeMap<PublicKey, Owner>,
     count: usize,
     latest_slot: Slot,
+    /// The first slot of a witnessed record from a longer retention.
+    pub first_prolonged: Option<Slot>,
     rewrite_at: Option<Time>,
     /// The records that were appended since the log was last replaced.
     appended: usize,
@@ -62,7 +78,17 @@ pub struct Records {
     pub is_unread: bool,
 }
 
+fn with_mark(mut record: PinRecord, is_witnessed: bool) -> PinRecord {
+    record.term.left_ms = Left::of(record.term).to_ms() + WITNESSED * u64::from(is_witnessed);
+    record
+}
+
 impl Records {
+    /// A record that has just come, as it is inserted and stored.
+    pub fn to_keep(record: PinRecord, retention: &Retention) -> PinRecord {
+        with_mark(record, !retention.is_outlasted_by(Left::of(record.term)))
+    }
+
     pub fn new(own_key: PublicKey) -> Self {
         Self { own_key: Some(own_key), ..Self::default() }
     }
@@ -71,18 +97,21 @@ impl Records {
     pub fn insert(
         &mut self,
         now: Time,
-        (owner, record): (PublicKey, PinRecord),
+        (owner, mut record): (PublicKey, PinRecord),
         reached: Slot,
         retention: &Retention,
     ) {
-        let Left { time, is_prolonged } = Left::of(record.term);
-        let left = match record.term.slot {
-            Some(_) if is_prolonged => time,
-            Some(_) => time.min(retention.promised()),
+        let is_witnessed = record.term.left_ms / WITNESSED == 1;
+        record.term.left_ms -= WITNESSED * u64::from(is_witnessed);
+        let left = Left::of(retention.bound(record.term));
+        let time = match record.term.slot {
+            Some(_) if left.is_stated() => left.time,
+            Some(_) => left.time.min(retention.promised()),
             None => retention.kept(),
         };
-        let new =
-            Kept { record, slot: record.term.slot.unwrap_or(reached), owed_until: now + left };
+        let (slot, extra_slots) =
+            (record.term.slot.unwrap_or(reached), retention.extra_slots(left));
+        let new = Kept { record, slot, extra_slots, is_witnessed, owed_until: now + time };
         let Owner { records, list, .. } = self.owners.entry(owner).or_default();
         let kept = records.entry(record.commitment.root()).or_insert_with(|| {
             self.count += 1;
@@ -90,12 +119,17 @@ impl Records {
         });
         kept.owed_until = kept.owed_until.max(new.owed_until);
         // An owner that runs on an old backup must not shorten its later pin.
-        if kept.record.term.slot.zip(record.term.slot).is_none_or(|(old, new)| old <= new) {
+        if kept.record.term.slot.and(record.term.slot).is_none()
+            || kept.owed_slot() <= new.owed_slot()
+        {
             list.set(place(&kept.record), false);
-            (kept.record, kept.slot) = (record, new.slot);
+            let is_witnessed =
+                is_witnessed || (kept.is_witnessed && kept.owed_slot() == new.owed_slot());
+            *kept = Kept { is_witnessed, owed_until: kept.owed_until, ..new };
         }
+        self.first_prolonged = self.first_prolonged.into_iter().chain(kept.prolonged_slot()).min();
         list.set(place(&kept.record), kept.is_in_force(now, retention));
-        self.latest_slot = self.latest_slot.max(if is_prolonged { 0 } else { new.slot });
+        self.latest_slot = self.latest_slot.max(slot);
         self.appended += 1;
         self.rewrite_by(now + retention.kept() / REWRITES_PER_RETENTION);
     }
@@ -149,7 +183,7 @@ impl Records {
         owners.filter(|&key| Some(key) != self.own_key)
     }
 
-    /// The latest slot of any record that is not prolonged.
+    /// The latest slot of any record.
     pub fn latest_slot(&self) -> Slot {
         self.latest_slot
     }
@@ -157,8 +191,7 @@ impl Records {
     /// Has no record last beyond this slot's retention, since later slots are false.
     pub fn limit_slots(&mut self, last: Slot) {
         let all = self.owners.values_mut().flat_map(|owner| owner.records.values_mut());
-        let plain = all.filter(|kept| !Left::of(kept.record.term).is_prolonged);
-        plain.for_each(|kept| kept.slot = kept.slot.min(last));
+        all.for_each(|kept| kept.slot = kept.slot.min(last));
         self.latest_slot = self.latest_slot.min(last);
     }
 
@@ -181,7 +214,7 @@ impl Records {
         }
         let first_false = retention.first_false_slot().unwrap_or(Slot::MAX);
         let has_ended = |kept: &Kept| {
-            retention.has_ended(now, kept.slot, kept.owed_until)
+            retention.has_ended(now, kept.owed_slot(), kept.owed_until)
                 || (kept.slot >= first_false && now >= kept.owed_until)
         };
         let mut records = Vec::new();
@@ -189,10 +222,17 @@ impl Records {
             for (_, kept) in owner.records.extract_if(.., |_, kept| has_ended(kept)) {
                 owner.list.set(place(&kept.record), false);
             }
-            records.extend(owner.records.values().map(|kept| (key, kept.at(now))));
+            records.extend(
+                owner
+                    .records
+                    .values()
+                    .map(|kept| (key, with_mark(kept.at(now), kept.is_witnessed))),
+            );
             // Without its numbers, an owner's next record would look like a gap.
             !owner.records.is_empty() || members.find(&key).is_some()
         });
+        let all = self.owners.values().flat_map(|owner| owner.records.values());
+        self.first_prolonged = all.filter_map(Kept::prolonged_slot).min();
         (self.count, self.appended, self.rewrite_at) = (records.len(), 0, None);
         self.rewrite_by(now + retention.kept() / REWRITES_PER_RETENTION);
         Some(DiskJob::Pins { records, is_all: true })

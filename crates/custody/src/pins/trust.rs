@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use swell_codec::Root;
-use swell_types::{PublicKey, Slot, Time};
+use swell_types::{IndexSet, PublicKey, Slot, Time};
 
 use super::returns::Returns;
 
@@ -18,6 +18,8 @@ struct Room {
 pub struct OnTrust {
     rooms: BTreeMap<PublicKey, Room>,
     pub returns: Returns,
+    /// The peers that have listed a block from a longer retention.
+    pub prolongers: IndexSet,
 }
 
 impl OnTrust {

@@ -12,8 +12,8 @@ use swell_types::{IndexSet, PeerId, Term, Time};
 
 use super::{REMEMBERED_ASKS, send};
 use crate::cx::Cx;
-use crate::keeper::takeover::plain;
 use crate::keeper::{Keeper, validator_key};
+use crate::ledger::plain;
 
 /// One request is for so many bytes at most, which fit a connection's buffers.
 const WINDOW_BYTES: usize = 128 << 10;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use swell_codec::{Pieces, Root};
 use swell_types::wire::repair::{HEADERS_PER_PAGE, Ranges};
 use swell_types::wire::{Field, List, Spare};
-use swell_types::{IndexSet, PeerId, Time};
+use swell_types::{IndexSet, PeerId, Term, Time};
 
 use super::pulls::{MAX_WINDOWS, window};
 use super::send;
@@ -64,6 +64,8 @@ impl Keeper {
             && entry.is_block_among(&entry.readable())
             && let Some(term) = entry.term(cx.now, &self.ledger.retention, |_| true)
         {
+            // The peer keeps the block for the present retention at most.
+            let term = Term { slot: self.ledger.retention.owed_slot(term), ..term };
             send(cx, Some(peer), Spare::Has { commitment: entry.commitment, term });
         }
     }

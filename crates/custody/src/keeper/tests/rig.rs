@@ -66,6 +66,8 @@ pub struct Node {
     pub supplied: Vec<(Root, Result<(), SupplyError>)>,
     /// The roots whose supplies may be answered.
     pub recorded: Vec<Root>,
+    /// The expired slot from which sets still admit their validators.
+    pub admits_from: Option<Slot>,
     /// While this is set, the messages for connections that are set aside wait here.
     pub aside: Option<Vec<Spare>>,
 }
@@ -532,6 +534,7 @@ impl Net {
                 Output::Spare(_, message) => {
                     self.nodes[node].aside.iter_mut().for_each(|it| it.push((*message).clone()));
                 }
+                Output::Sets { outrun, .. } => self.nodes[node].admits_from = outrun,
                 Output::Event(event) => self.nodes[node].events.push(event),
                 _ => {}
             }

@@ -89,13 +89,15 @@ fn a_new_disk_takes_an_earlier_supply_back_for_its_whole_term() {
 #[test]
 fn a_supply_that_was_promised_for_ten_minutes_is_owed_for_them() {
     let mut net = Net::new(4, 0, by_default);
-    let root = supplied(&mut net, [3]);
+    let (root, ends_at) = (supplied(&mut net, [3]), net.now + Duration::from_secs(600));
     lower(&mut net, only_slots_count);
     net.advance(150);
     net.run(10);
-    assert!(lists(&net, 3, root) && !drains(&mut net, 3));
-    net.run(500);
-    assert!(drains(&mut net, 3));
+    assert!(lists(&net, 3, root) && drains(&mut net, 3));
+    net.stop(3);
+    net.advance(150);
+    net.run_until(600, |net| net.now >= ends_at);
+    assert!((0..3).filter(|&node| lists(&net, node, root)).count() >= 2);
 }
 
 #[test]
@@ -113,5 +115,62 @@ fn an_earlier_published_block_is_owed_for_its_whole_term() {
         assert!(drains(&mut net, 3));
         live(&mut net, 1800);
         assert!(!net.hold(0..4, root));
+    }
+}
+
+#[test]
+fn new_disks_take_an_earlier_published_block_back_for_its_whole_term() {
+    for slots in [0, 150] {
+        let mut net = Net::new(4, 0, long);
+        let root = published(&mut net, 0..4);
+        lower(&mut net, only_slots_count);
+        for node in 0..4 {
+            live(&mut net, slots);
+            net.wipe(node);
+            net.wait_until_ready(node);
+            assert!(matches!(net.header(node, root), Ok(Some(_))), "node {node}, {slots}");
+        }
+        (0..4).for_each(|node| net.restart(node));
+        let left = 1990 - net.slot;
+        live(&mut net, left);
+        assert!(net.hold(0..4, root) && lists(&net, 1, root), "{slots}");
+        live(&mut net, 250);
+        assert!(!net.hold(0..4, root));
+    }
+}
+
+#[test]
+fn a_disk_that_is_lost_as_the_retention_is_lowered_takes_its_supply_back() {
+    let mut net = Net::new(4, 0, long);
+    let root = supplied(&mut net, [1, 2]);
+    live(&mut net, 150);
+    net.stop(1);
+    net.nodes[1].disk = Default::default();
+    lower(&mut net, only_slots_count);
+    live(&mut net, 250);
+    assert!(lists(&net, 1, root));
+}
+
+#[test]
+fn a_leaver_is_admitted_while_it_owes_an_earlier_supply() {
+    let mut net = Net::new(4, 0, long);
+    net.replace_sets(&[(0, 0..4), (20, 0..3)], false);
+    supplied(&mut net, [3]);
+    lower(&mut net, only_slots_count);
+    live(&mut net, 200);
+    assert!(net.nodes.iter().all(|node| node.admits_from == Some(1)));
+    live(&mut net, 2000);
+    assert!(net.nodes[..3].iter().all(|node| node.admits_from.is_none()));
+}
+
+#[test]
+fn peers_that_would_keep_a_block_for_its_whole_term_confirm_it() {
+    let histories: [&[fn(&mut Config)]; 2] = [&[long, only_slots_count, long], &[by_default, long]];
+    for settings in histories {
+        let mut net = Net::new(4, 0, settings[0]);
+        let root = supplied(&mut net, [3]);
+        settings[1..].iter().for_each(|&configure| lower(&mut net, configure));
+        assert_eq!(net.listing(3, root).unwrap().slot, Some(1));
+        assert!(drains(&mut net, 3), "{}", settings.len());
     }
 }

@@ -127,6 +127,33 @@ fn bytes_that_are_supplied_again_and_again_are_handed_over_each_time() {
 }
 
 #[test]
+fn a_debt_is_open_again_once_the_peers_false_slot_is_put_right() {
+    let mut net = Net::new(4, 0, only_slots_count);
+    let root = supplied(&mut net, [3]);
+    net.run(10);
+    (0..2).for_each(|node| net.tell(node, 5000));
+    net.run(10);
+    drains(&mut net, 3);
+    (0..2).for_each(|node| net.restart(node));
+    net.run(20);
+    assert!(drains(&mut net, 3) && net.hold(0..3, root));
+}
+
+#[test]
+fn refusals_give_a_slot_to_the_pin_of_a_leaver_that_drains() {
+    let mut net = Net::new(5, 0, only_slots_count);
+    net.replace_sets(&[(0, 0..5), (20, 0..4)], false);
+    net.cut(4);
+    net.run(1);
+    supplied(&mut net, [4]);
+    for (slot, is_over) in [(300, false), (400, false), (405, true)] {
+        net.input(4, Input::Drain(true));
+        (0..4).for_each(|peer| net.input(4, Input::Refused(PeerId(peer), slot)));
+        assert_eq!(drains(&mut net, 4), is_over, "{slot}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "it may have the rest")]
 fn known_issue_half_sent_a_drain_hands_over_a_part_while_a_validator_is_down() {
     let mut net = Net::new(9, 0, by_default);

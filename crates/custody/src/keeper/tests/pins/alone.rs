@@ -83,6 +83,19 @@ fn a_validator_that_lacks_the_set_of_its_slot_confirms_no_supply_until_it_has_it
     }
 }
 
+#[test]
+fn a_validator_that_lags_behind_a_set_that_it_lacks_takes_only_the_blocks_of_its_own_slot() {
+    let mut net = Net::new(5, 0, only_slots_count);
+    net.replace_sets(&[(0, 0..5), (20, 0..4)], false);
+    net.sets.pop();
+    net.restart(4);
+    let (live, other) = (published(&mut net, 0..5), net.block(100));
+    (0..4).for_each(|node| net.tell(node, 99));
+    net.run(10);
+    assert_eq!(net.supply(4, other), Err(SupplyError::LacksSet));
+    assert_eq!(net.supply(4, live), Ok(()));
+}
+
 /// Nothing outside the lost disk differs from a history with no such supply.
 #[test]
 #[should_panic(expected = "no keeper has heard of it")]
