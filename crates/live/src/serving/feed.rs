@@ -4,6 +4,8 @@
 //! block, from the far end, which their own upstreams reach last. The feed ends after k chunks. So one
 //! upstream is enough whatever the others do, and nobody has to find out which of them has failed.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use swell_codec::Commitment;
 
@@ -12,7 +14,11 @@ use crate::label::Label;
 use crate::signal::Alias;
 use crate::transfers::Verified;
 use crate::wire::{PieceId, Stripe};
-use crate::{BlockId, IndexSet};
+use crate::{BlockId, IndexSet, Time};
+
+/// A feed that has sent its share of k lets other blocks pass for this long: a round trip behind a full queue. The other
+/// upstreams have probably sent the rest, and all that it sent until the Stop came would be surplus.
+const PAUSE: Duration = Duration::from_millis(300);
 
 /// Where a block's chunks are to be had.
 pub(crate) enum Source<'a> {
@@ -40,6 +46,9 @@ pub(super) struct Feed {
     proofs: IndexSet,
     /// How many chunks have been sent, and are not known to be lost.
     sent: u32,
+    /// How many it is to send if all upstreams do their part, and when it had.
+    share: u32,
+    shared_at: Option<Time>,
     /// Whether it goes on from another feed, so that `rest` is what has been sent before.
     is_resumed: bool,
 }
@@ -58,7 +67,20 @@ impl Feed {
         }
         let rest = IndexSet::from(0..layout.n()).difference(&first);
         let (id, proofs) = (label.id(), IndexSet::EMPTY);
-        Self { id, alias, commitment, is_live, first, rest, proofs, sent: 0, is_resumed: false }
+        let share = layout.k().div_ceil(stripe.count.max(1).into());
+        Self {
+            id,
+            alias,
+            commitment,
+            is_live,
+            first,
+            rest,
+            proofs,
+            sent: 0,
+            share,
+            shared_at: None,
+            is_resumed: false,
+        }
     }
 
     /// Begins with what an `earlier` feed of this root has not sent. Only the order changes: the
@@ -75,6 +97,11 @@ impl Feed {
 
     pub fn is_done(&self) -> bool {
         self.sent >= self.commitment.layout().k()
+    }
+
+    /// True if it has only just sent its share.
+    pub fn is_pausing(&mut self, now: Time) -> bool {
+        self.sent >= self.share && now - *self.shared_at.get_or_insert(now) < PAUSE
     }
 
     /// The next of the `held` chunks.

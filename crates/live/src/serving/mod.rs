@@ -135,7 +135,7 @@ impl Seat {
         }
     }
 
-    fn next_piece<'a>(&mut self, source: impl Fn(&Feed) -> Source<'a>) -> Option<Piece> {
+    fn next_piece<'a>(&mut self, now: Time, source: impl Fn(&Feed) -> Source<'a>) -> Option<Piece> {
         self.waits_for = None;
         // A seat has one read. Its block keeps it until it is used up, or two blocks would take it from each other.
         let reader = self.read.as_ref().and_then(|(root, held)| {
@@ -145,8 +145,13 @@ impl Seat {
         });
         let live_count = self.feeds.partition_point(|feed| feed.is_live);
         let passed = if self.live_run >= OLD_PART - 1 { live_count } else { 0 };
-        let (last, first) = self.feeds.split_at_mut(passed);
-        for feed in first.iter_mut().chain(last).filter(|feed| !feed.is_done()) {
+        let order = (passed..self.feeds.len()).chain(0..passed);
+        let order = [false, true].into_iter().flat_map(|it| order.clone().map(move |at| (at, it)));
+        for (position, is_pausing) in order {
+            let feed = &mut self.feeds[position];
+            if feed.is_done() || feed.is_pausing(now) != is_pausing {
+                continue;
+            }
             let root = feed.id.root;
             let next = match source(feed) {
                 Source::Nothing => None,
@@ -352,7 +357,8 @@ impl Serving {
             self.seats.iter_mut().enumerate().find_map(|(position, seat)| {
                 let may_go = has_room && seat.session.link.ready_at().is_some_and(|at| at <= now);
                 let id = seat.id;
-                let piece = may_go.then(|| seat.next_piece(|feed| source(id, feed.id))).flatten();
+                let piece =
+                    may_go.then(|| seat.next_piece(now, |feed| source(id, feed.id))).flatten();
                 seat.is_starved =
                     seat.feeds.iter().all(Feed::is_done) || (may_go && piece.is_none());
                 Some((position, piece?))
