@@ -35,8 +35,10 @@ impl Voters {
         let all = Vec::from_iter(quorum::validators(epoch).zip(epoch.roster().validators()));
         let owner = all.iter().find(|(_, it)| it.key == *key).map(|it| it.0);
         let others = all.into_iter().filter(|(_, it)| it.key != *key);
-        // Those with no stake or no address vote only where there is nobody else.
-        let class = |it: &Validator| (it.stake > 0, it.address.is_some());
+        // Those with no stake or no address vote only where the key can link to nobody else.
+        let has_address = |it: &Validator| it.address.is_some();
+        let is_public = owner.and_then(|it| epoch.validator(it)).is_none_or(has_address);
+        let class = |it: &Validator| (is_public || has_address(it), it.stake > 0, has_address(it));
         let best = others.clone().map(|(_, it)| class(it)).max();
         let eligible = others.filter(|(_, it)| Some(class(it)) == best);
         let mut ranked = Vec::from_iter(eligible.map(|(peer, it)| {

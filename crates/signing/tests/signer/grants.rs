@@ -475,3 +475,11 @@ fn a_full_disk_grants_a_key_to_its_first_process_and_moves_none() {
     net.run(30.0);
     assert!(!net.signs(20));
 }
+
+#[test]
+fn a_relay_with_no_stake_grants_the_keys_behind_nat() {
+    let mut net = running_with(5, 2, |all| (all[0].address, all[1].stake) = (None, 0));
+    net.link(1, 2..5);
+    net.run(30.0);
+    assert!(net.signs(20));
+}
