@@ -6,7 +6,7 @@
 
 **Cause.** A listed header was judged by the present retention.
 
-**Fix.** A list states such a block's retention, and the copy keeps it. A node believes that once an honest peer has listed any such block, and until then within one key's room.
+**Fix.** A list states such a block's retention, and the copy keeps it. A node believes that once an honest peer has listed any such block. Believing one peer within a bounded room failed the model check: a liar could hold up the node's drain.
 
 **Tests.** `new_disks_take_an_earlier_published_block_back_for_its_whole_term`.
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use swell_codec::Root;
-use swell_types::{IndexSet, PublicKey, Slot, Time};
+use swell_types::{Header, IndexSet, PeerId, PublicKey, Slot, Term, Time};
 
 use super::returns::Returns;
 
@@ -20,6 +20,8 @@ pub struct OnTrust {
     pub returns: Returns,
     /// The peers that have listed a block from a longer retention.
     pub prolongers: IndexSet,
+    /// The terms that they have stated, while they may all be liars.
+    pub stated_terms: BTreeMap<PeerId, Vec<(Header, Term)>>,
 }
 
 impl OnTrust {
