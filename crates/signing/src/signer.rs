@@ -274,7 +274,7 @@ impl Signer {
             _ => {}
         }
         self.ran_at = now;
-        self.witness.grantor.authority = self.grants.authority(now, self.is_spare, members);
+        self.witness.grantor.set_authority(self.grants.authority(now, self.is_spare, members));
     }
 
     fn inquire(&mut self, now: Time, members: &Membership) {
@@ -511,6 +511,9 @@ impl Signer {
         match news {
             GrantNews::Read(Some(file)) => {
                 self.claimant.on_read(file);
+                if self.claimant.is_copy {
+                    self.start.on_stale_disk();
+                }
                 self.start.follows_stop |= file.is_final;
                 self.witness.may_follow_twin = self.claimant.had_twin && !self.has_held_grants;
             }

@@ -42,6 +42,7 @@ fn grants_that_were_called_saved_outlast_any_two_power_cuts() {
     let file = |number| GrantFile {
         processes: List(vec![([number; 8], [0; 4])]),
         has_twin: false,
+        unheard: 0,
         origin: [0; 4],
         is_final: false,
         grants: List(Vec::new()),

@@ -8,6 +8,7 @@
 //! that of a spare does not, or two spares could take over with each other's help.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use swell_types::seam::Links;
 use swell_types::wire::grants::{Rival, Terms};
@@ -15,6 +16,10 @@ use swell_types::{PeerId, Time};
 
 use super::voters::Voters;
 use crate::twins;
+
+/// A process in doubt votes all the same after this long, or no takeover would end where the twins are dead and not
+/// parted. The two cases look alike, so in a longer partition both sides may sign.
+pub(super) const DOUBT_PATIENCE: Duration = Duration::from_secs(45);
 
 /// What this process may do for keys that have several processes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -15,6 +15,10 @@ pub(crate) struct Claimant {
     pub origin: Place,
     /// The earlier processes of this disk, newest first. The guard has what they signed, so this one is their *heir*.
     ancestors: Vec<(ProcessId, Place)>,
+    /// So many of the last processes, this one included, have had no answer.
+    pub unheard: u8,
+    /// True if the disk is a copy of a running or crashed node's files.
+    pub is_copy: bool,
     /// True if it has ever had an ancestor.
     is_heir: bool,
     /// True once this process has proof of a living twin.
@@ -42,6 +46,8 @@ impl Claimant {
             directory: config.directory,
             origin: config.origin,
             ancestors: Vec::new(),
+            unheard: 1,
+            is_copy: false,
             is_heir: false,
             needs_votes: false,
             twin: None,
@@ -60,9 +66,16 @@ impl Claimant {
             (self.ancestors, self.had_twin) = (file.processes.0.clone(), file.has_twin);
             self.is_heir = true;
             // The guard of a copy lacks what its process signed afterwards.
-            if file.origin != self.origin && !file.is_final {
+            self.is_copy = file.origin != self.origin && !file.is_final;
+            if self.is_copy {
                 self.ancestors.clear();
             }
+            let mut unheard = usize::from(file.unheard).min(self.ancestors.len());
+            if self.ancestors.len() == MAX_ANCESTORS && unheard > 1 {
+                unheard -= 1;
+                self.ancestors.remove(unheard);
+            }
+            self.unheard = unheard as u8 + 1;
             // A directory may be moved once its process has stopped.
             if let Some((_, directory)) = self.ancestors.first_mut().filter(|_| file.is_final) {
                 *directory = self.directory;
@@ -134,6 +147,7 @@ impl Claimant {
     }
 
     pub fn on_answer(&mut self, peer: PeerId) {
+        self.unheard = 0;
         self.open.remove(&peer);
     }
 

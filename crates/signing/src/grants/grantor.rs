@@ -19,7 +19,7 @@ use swell_types::wire::grants::{
 };
 use swell_types::{PeerId, PublicKey, Slot, Time};
 
-use super::authority::Authority;
+use super::authority::{Authority, DOUBT_PATIENCE};
 use super::claimant::Claimant;
 use super::{REVOCATION, taken};
 use crate::slots::could_sign;
@@ -50,9 +50,10 @@ pub(crate) struct Grantor {
     pub reached: Slot,
     /// The highest slot of earlier processes.
     pub stopped_in: Option<Slot>,
-    pub authority: Authority,
+    authority: Authority,
     /// When the last claim came that has been refused for want of authority.
     pub doubted_since: Option<Time>,
+    refusing_since: Option<Time>,
     grants: BTreeMap<PublicKey, Grant>,
     /// When each key's holder last had a link here.
     left_at: BTreeMap<PublicKey, Time>,
@@ -62,8 +63,8 @@ pub(crate) struct Grantor {
     /// The keys whose grants have changed since the disk was last given the file, and those in the file that it is writing.
     unsaved: BTreeSet<PublicKey>,
     saving: Option<BTreeSet<PublicKey>>,
-    /// How many processes that file named, and whether it said that there is a twin.
-    saved_claimant: Option<(usize, bool)>,
+    /// What that file said of this disk: its number of processes, how many were unheard, and whether there is a twin.
+    saved_claimant: Option<(usize, u8, bool)>,
 }
 
 /// The process at the other end of a link.
@@ -81,6 +82,11 @@ struct Asker {
 impl Grantor {
     pub fn new(now: Time) -> Self {
         Self { started_at: now, ..Self::default() }
+    }
+
+    pub fn set_authority(&mut self, authority: Authority) {
+        self.authority = authority;
+        self.refusing_since.take_if(|_| authority > Authority::InDoubt);
     }
 
     pub fn on_news(&mut self, news: &GrantNews) {
@@ -187,7 +193,9 @@ impl Grantor {
             false if claim.needs_votes || claim.had_twin => Authority::AsOf(Time::ZERO),
             false => Authority::InDoubt,
         };
-        if self.authority < needed {
+        if self.authority < needed
+            && cx.now - *self.refusing_since.get_or_insert(cx.now) < DOUBT_PATIENCE
+        {
             self.doubted_since = self.doubted_since.max(Some(*since));
             let is_spare = self.authority == Authority::Spare;
             return Some(if is_spare { Terms::Spare } else { Terms::InDoubt });
@@ -209,7 +217,8 @@ impl Grantor {
         if self.is_unread || self.saving.is_some() {
             return;
         }
-        let claimant = Some((cx.claimant.processes().len(), cx.claimant.has_twin()));
+        let claimant =
+            Some((cx.claimant.processes().len(), cx.claimant.unheard, cx.claimant.has_twin()));
         if std::mem::replace(&mut self.saved_claimant, claimant) == claimant
             && self.unsaved.is_empty()
         {
@@ -231,7 +240,15 @@ impl Grantor {
         let (processes, has_twin) = (List(claimant.processes()), claimant.has_twin());
         let grants = List(self.grants.iter().map(|(&key, &grant)| (key, grant)).collect());
         (!self.is_unread).then(|| {
-            GrantFile { origin: claimant.origin, processes, has_twin, is_final, grants }.into()
+            GrantFile {
+                origin: claimant.origin,
+                unheard: claimant.unheard,
+                processes,
+                has_twin,
+                is_final,
+                grants,
+            }
+            .into()
         })
     }
 }
@@ -276,6 +293,8 @@ fn next_grant(
             let lease = last.before_votes.map(|_| Lease::Used).or(said).unwrap_or(Lease::Kept);
             let rival = match (has_ended, lease) {
                 (false, Lease::Kept) if may_have_lease => return None,
+                // Its host has most likely lost power.
+                (false, Lease::Kept) if ancestor.is_some() => Rival::None,
                 (false, Lease::Kept) => Rival::Lease,
                 (true, _) if ancestor.is_some() => Rival::None,
                 (true, Lease::Kept) if last.holder.socket == claim.holder.socket => Rival::Replaced,

@@ -173,11 +173,8 @@ impl Grants {
         let passed = |peer| self.held.get(&peer).filter(|it| test(peer, it));
         let is_settled = |peer| passed(peer).is_some_and(|it| it.rival <= Rival::Replaced);
         let has_passed = |peer| passed(peer).is_some();
-        // A twin needs only most of the voters to take the key from this disk's last process.
-        let may_lease =
-            || !(self.needs_votes || self.needs_voters && voters.is_majority(|it| !is_settled(it)));
         voters.is_majority(is_settled)
-            || (may_lease() && voters.has_two_thirds(is_settled))
+            || (!self.needs_votes && voters.has_two_thirds(is_settled))
             || voters.can_revoke(|peer| passed(peer).is_some_and(|it| it.rival != Rival::Lease))
             || (voters.can_revoke(has_passed) && voters.leaves_no_quorum(has_passed))
     }

@@ -412,7 +412,7 @@ fn in_a_large_set_a_process_that_starts_in_a_minority_has_no_lease() {
 #[test]
 fn among_three_a_copy_of_a_running_nodes_disk_does_not_sign_with_one_peer() {
     let mut net = running_with(3, 3, |_| {});
-    let mut copy = net.process(0);
+    let mut copy = net.configured(0, |config| config.origin = [1; 4]);
     copy.read_disk_of(&net.nodes[0], net.now);
     take_over(&mut net, copy, [1]);
     net.run(60.0);
@@ -482,4 +482,43 @@ fn a_relay_with_no_stake_grants_the_keys_behind_nat() {
     net.link(1, 2..5);
     net.run(30.0);
     assert!(net.signs(20));
+}
+
+#[test]
+fn a_node_is_its_own_heir_after_many_starts_with_no_network() {
+    let mut net = running();
+    for _ in 0..40 {
+        net.restart(0);
+        net.run(0.25);
+    }
+    net.begin(10);
+    net.link(0, 1..3);
+    net.run(12.0);
+    assert!(net.signs(10));
+}
+
+#[test]
+fn a_restart_ends_the_need_for_most_voters() {
+    let (mut net, _) = pair(7, 3, true);
+    net.reachable = |_| false;
+    net.restart(0);
+    net.link(0, 3..7);
+    net.run(12.0);
+    assert!(net.signs(20));
+}
+
+#[test]
+fn a_spare_does_not_sign_beside_a_twin_that_has_one_peer_left() {
+    let nets = [(); 2].map(|()| running_with(7, 7, |_| {}));
+    assert_eq!(who_signs_when_parted(nets, 1..6), [false, true]);
+}
+
+#[test]
+fn in_a_large_set_a_copy_waits_while_witnesses_say_that_the_key_is_held() {
+    let mut net = Net { reachable: |_| true, ..Net::new(300) };
+    net.run(5.0);
+    let mut copy = net.configured(0, |config| config.origin = [1; 4]);
+    copy.read_disk_of(&net.nodes[0], net.now);
+    take_over(&mut net, copy, 1..300);
+    assert!(!net.signs(20));
 }

@@ -150,6 +150,8 @@ wire_struct! {
         pub origin: Place,
         /// The last processes that have run on this disk, newest first, each with its data directory.
         pub processes: List<(ProcessId, Place), MAX_ANCESTORS>,
+        /// So many of the newest have had no answer, and are the first to be forgotten.
+        pub unheard: u8,
         /// True if another process may have been active since the last of those.
         pub has_twin: bool,
         /// True if the last of those wrote this file as it stopped, and knew of all that its key had signed.
