@@ -78,12 +78,16 @@ pub(super) fn lacks_set_of(cx: &Cx, slot: Slot) -> bool {
         || cx.view.unknown_set_from.is_some_and(|first| first <= slot)
 }
 
+fn cannot_catch_up(cx: &Cx) -> bool {
+    cx.view.is_behind(cx.members) || cx.view.rosters.outvoted_on_settings
+}
+
 /// The fingerprint of the set in force, if this node is sure of it. Each confirmer vouches for its own set, so only a
 /// peer that names another makes a quorum necessary. The chain of a node that drains may have stopped, and its
 /// settings may be the next to change, so it need not have caught up.
 fn sure_set(cx: &Cx) -> Option<u64> {
     let view = &cx.view;
-    let is_excused = view.is_behind(cx.members) || view.rosters.outvoted_on_settings;
+    let is_excused = cannot_catch_up(cx);
     let is_upheld = view.is_sure_of_set(cx.members) || (is_excused && !view.is_partitioned);
     (!may_lack_set(cx) && (view.rosters.differing == 0 || is_upheld))
         .then(|| cx.quorum.epoch().fingerprint())
@@ -212,7 +216,7 @@ impl Keeper {
                 || state.is_standby
                 || state.refused_in(cx).is_some()
                 || (cx.view.is_partitioned && (state.has_listed || has_read_enough()))
-                || (cx.view.is_behind(cx.members) && lists.has_lists(cx, Time::ZERO)))
+                || (cannot_catch_up(cx) && lists.has_lists(cx, Time::ZERO)))
     }
 
     /// Brings the debts up to date with the ledger, the set and the links.

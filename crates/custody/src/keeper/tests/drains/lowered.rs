@@ -174,3 +174,12 @@ fn peers_that_would_keep_a_block_for_its_whole_term_confirm_it() {
         assert!(drains(&mut net, 3), "{}", settings.len());
     }
 }
+
+#[test]
+fn the_first_node_to_lower_its_retention_can_be_drained() {
+    let mut net = Net::new(4, 0, long);
+    supplied(&mut net, [3]);
+    net.configure = only_slots_count;
+    net.restart(3);
+    assert!(drains(&mut net, 3));
+}
