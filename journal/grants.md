@@ -15,11 +15,11 @@ S5 does so by design. Among 1,000, each proposer would also dial 64 voters under
 
 **A successor waits the lease out, and is refused what the holder could have signed.** The validators store those slots, so no restart of either side forgets them.
 
-**An heir inherits.** Each disk lists its last 16 processes. If the holder is among them, the guard has what it signed, so a chain that waits for a block goes on after all have crashed. A backup of a stopped node lacks the later processes, and is no heir.
+**An heir inherits.** Each disk lists its last 16 processes. If the holder is among them, the guard has what it signed, so a chain that waits for a block goes on after all have crashed. A backup of a stopped node lacks the later processes, and is no heir. Nor is a copy of a running node's files, which is in a younger directory.
 
 **Three things end a lease early:** a clean stop, a later process on the same socket or directory since the same boot, and meeting a twin. Twins go by votes, so a takeover still takes 3 s.
 
-**A validator with a twin votes only while it hears most of its own voters** (S18).
+**A validator with a twin votes only while it hears most of its own voters,** or else after 45 s (S18).
 
 ## What it costs
 
@@ -30,11 +30,11 @@ S5 does so by design. Among 1,000, each proposer would also dial 64 voters under
 | a new host, after a crash | up to 22 s, and then the slots that could be signed: two, or 3 s of them |
 | the same disk after a power cut | up to 22 s, since it looks like a copy. By the clock, those slots too |
 | a new disk on the same host, after a crash | those slots, until every validator has answered. Above 128, for good |
-| two validators that fail over at once | neither counts the other until one has taken over |
+| two validators that fail over at once | 45 s, if they need each other |
 
 A chain that waits for each block with no timeout halts if such a slot is its current one.
 
-The crate grew by about 1,200 lines. The election, the heartbeat and the votes stay, since without them every takeover would take 22 s. The inquiry stays for copies of a running node's disk.
+The crate grew by about 1,300 lines. The election, the heartbeat and the votes stay, since without them every takeover would take 22 s. The inquiry stays for copies of a running node's disk.
 
 ## What failed
 
@@ -42,6 +42,7 @@ The crate grew by about 1,200 lines. The election, the heartbeat and the votes s
 - **Treating every earlier holder alike.** Twins that started together split the grants, and the winner lost a new chain's first slot. A beacon now says that a lease was never used.
 - **A majority of the validators that have addresses, for a key that has none.** It stopped with 70% of the stake up.
 - **Quorums by stake alone.** Four seeds of 200 lost blocks once a few rich validators were killed. Two thirds by number now keep a lease too, and a successor must rule that out as well.
+- **Having a validator with a twin refuse for as long as it is in doubt.** That closes S18, but ordinary failovers then never ended (C101). `DOUBT_PATIENCE` holds that choice.
 - **Letting a validator with a twin vote only while it holds its own grants.** By reasoning, validators that all have spares would wait for each other after an outage.
 
 ## The model check
@@ -59,7 +60,9 @@ Each row has two runs that look the same to the process that is about to sign. I
 | of A to D, B is offline, and C and D grant the key | A's twin is parted with B, and C lies or has lost its disk | `a_voter_that_lies_…` |
 | A dies with its disk. The chain waits for its slot, and every validator says that it saw no block | A signed while cut off, or its only witness crashed before its write | `a_witness_that_crashes_…` |
 | A is wiped in slot 10, and later has slot 5000, while B is silent | A had signed slot 5000 under a wrong clock, and only B saw it | `n_sets9_…` |
-| A crashes in a told slot, and starts again | its disk is a copy that was taken while it ran, before a block that no witness shows | |
+| A crashes in a told slot, and starts again | its volume is a snapshot that was taken while it ran, before a block that no witness shows | |
+| of A to C, B is offline, and C grants the key to its first process | A's twin has begun with B | `among_three_twins_…` |
+| A's spare and B's take over, with C, while D is offline | A and B go on with D | `s18_…` |
 | all others with addresses are offline, and those behind NAT make up two thirds | A's twin has those with addresses | `twins_do_not_both_sign_if_…` |
 
 A grant for each slot would close the third and fourth rows, and narrow the fifth, at the price above. Grants that are relayed past NAT would close the last.
