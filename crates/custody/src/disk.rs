@@ -22,6 +22,8 @@ pub enum DiskJob {
     Draining(bool),
     /// Keep the highest slot that the chain is known to have reached. It needs no sync.
     Reached(Slot),
+    /// Note the slot in which this disk began empty, or that it has recovered. This needs no sync.
+    Emptied(Option<Slot>),
     /// Keep these records of other validators' pins, each with its owner.
     Pins {
         /// The records.
@@ -68,6 +70,8 @@ pub enum DiskNews {
     Reached(Slot),
     /// An earlier process has deleted the published blocks of the slots before this one.
     DeletedBefore(Slot),
+    /// The last [`DiskJob::Emptied`] of an earlier process, if it had a slot.
+    Emptied(Slot),
     /// The records that [`DiskJob::Pins`] has left in the directory, oldest first.
     Pins(Vec<(PublicKey, PinRecord)>),
     /// The outcome of a [`DiskJob::Pins`] that appends.

@@ -19,24 +19,37 @@ pub(crate) struct Slots {
     pub reached: Slot,
     /// The slot after that of the latest published block that has been deleted.
     pub deleted_before: Slot,
+    /// The slot in which the directory began empty, until the node has recovered. Only then is the file this long.
+    pub emptied_in: Option<Slot>,
 }
 
 impl Slots {
     pub fn read(disk: &dyn Disk, seal: &Seal) -> io::Result<Self> {
-        if let Some(((told, reached), deleted_before)) =
-            NOTE.read::<((Option<Slot>, _), _)>(disk, seal)?
-        {
-            return Ok(Self { told, reached: told.unwrap_or(0).max(reached), deleted_before });
+        let found = match NOTE.read::<(((Option<Slot>, Slot), Slot), Slot)>(disk, seal)? {
+            Some((slots, emptied_in)) => Some((slots, Some(emptied_in))),
+            None => NOTE.read(disk, seal)?.map(|slots| (slots, None)),
+        };
+        if let Some((((told, reached), deleted_before), emptied_in)) = found {
+            return Ok(Self {
+                told,
+                reached: told.unwrap_or(0).max(reached),
+                deleted_before,
+                emptied_in,
+            });
         }
         // Earlier formats have only the first two, or the first.
         let (told, reached) = match NOTE.read(disk, seal)? {
             Some(slots) => slots,
             None => (format3::read_words(disk, seal, NOTE.name)?.first().copied(), 0),
         };
-        Ok(Self { told, reached: told.unwrap_or(0).max(reached), deleted_before: 0 })
+        Ok(Self { told, reached: told.unwrap_or(0).max(reached), ..Self::default() })
     }
 
     pub fn write(self, disk: &dyn Disk, seal: &Seal) -> io::Result<()> {
-        NOTE.write(disk, seal, &((self.told, self.reached), self.deleted_before))
+        let slots = ((self.told, self.reached), self.deleted_before);
+        match self.emptied_in {
+            Some(slot) => NOTE.write(disk, seal, &(slots, slot)),
+            None => NOTE.write(disk, seal, &slots),
+        }
     }
 }

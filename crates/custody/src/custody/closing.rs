@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use swell_types::wire::lookup::Lookup;
+use swell_types::wire::repair::Slots;
 use swell_types::{PeerId, PublicKey, Slot, Time, quorum};
 
 use super::parts::Parts;
@@ -16,6 +17,8 @@ use crate::links;
 
 /// A proposer has this long to answer. A reader of many slots must not fall behind, and *missing* is never wrong.
 const PATIENCE: Duration = Duration::from_millis(1500);
+/// It has a quarter of that if its slot is this old, since the reader is behind already.
+const OLD: Duration = Duration::from_secs(30);
 /// One that has stayed silent is not waited for again, unless nobody has asked about it for this long.
 const SILENCE_MEMORY: Duration = Duration::from_secs(30);
 /// Peers are asked about one proposer this often at most.
@@ -26,6 +29,8 @@ const ASK_GAP: Duration = Duration::from_millis(100);
 struct Word {
     peer: PeerId,
     before: Slot,
+    /// An upstream has no word of earlier slots than this.
+    from: Option<Slot>,
     at: Time,
 }
 
@@ -39,6 +44,8 @@ struct Inquiry {
     word: Option<Word>,
     /// This node has each of the proposer's headers before this slot.
     known_before: Slot,
+    /// But not of those before this one, for which a twin of the process that has answered may have signed.
+    known_from: Slot,
     is_silent: bool,
 }
 
@@ -56,21 +63,27 @@ fn is_gone(cx: &Env, peer: PeerId) -> bool {
 }
 
 impl Parts {
-    fn known_before(&self, inquiry: &Inquiry) -> Slot {
-        let word = inquiry.word.filter(|word| self.keeper.has_read(word.peer, word.at));
-        inquiry.known_before.max(word.map_or(0, |word| word.before))
+    fn known(&self, inquiry: &Inquiry) -> Slots {
+        let known = Slots { start: inquiry.known_from, end: inquiry.known_before };
+        let read =
+            inquiry.word.and_then(|word| Some((word, self.keeper.list_of(word.peer, word.at)?)));
+        read.map_or(known, |(word, list)| Slots {
+            start: known.start.max(word.from.unwrap_or(list.twin_before)),
+            end: known.end.max(word.before),
+        })
     }
 
     /// True if this node has any header that a proposer will ever have for a slot, and false if the proposer is silent.
     pub fn has_heard_proposer(&self, cx: &Env, slot: Slot, key: PublicKey) -> Option<bool> {
-        let Some(peer) = cx.members.find(&key).filter(|_| key != cx.members.key()) else {
+        let Some(peer) = cx.members.find(&key) else {
             return Some(true);
         };
         let inquiry = self.closing.0.get(&key)?;
-        if slot < self.known_before(inquiry) || cx.members.has_slot(slot, &key) == Some(false) {
+        let known = self.known(inquiry);
+        if known.contains(slot) || cx.members.has_slot(slot, &key) == Some(false) {
             return Some(true);
         }
-        (is_gone(cx, peer) || inquiry.is_silent).then_some(false)
+        (slot < known.start || is_gone(cx, peer) || inquiry.is_silent).then_some(false)
     }
 
     /// Takes the next step towards that answer.
@@ -80,9 +93,11 @@ impl Parts {
         let mut it = self.closing.0.get(&key).copied().unwrap_or(new);
         let first_signable = |slot| members.calendar().before(slot, members.leeway() - 1);
         let idle = cx.now - it.asked_at;
-        (it.known_before, it.asked_at) = (self.known_before(&it), cx.now);
+        let Slots { start, end } = self.known(&it);
+        (it.known_from, it.known_before, it.asked_at) = (start, end, cx.now);
         if key == members.key() {
-            it.known_before = first_signable(members.slot());
+            (it.known_from, it.known_before) =
+                (self.keeper.twin_before(), first_signable(members.slot()));
         }
         it.word.take_if(|word| word.before <= it.known_before || cx.now - word.at >= PATIENCE);
         it.is_silent &= it.oldest.0 >= it.known_before;
@@ -92,10 +107,12 @@ impl Parts {
         let said = self.monitor.slot_of(peer).map(|(slot, at)| Word {
             peer,
             before: first_signable(slot),
+            from: None,
             at,
         });
         it.word = it.word.or(said.filter(|word| word.before > slot.max(it.known_before)));
-        it.is_silent = (it.is_silent && it.word.is_none()) || cx.now - it.oldest.1 >= PATIENCE;
+        let patience = if slot < members.first_slot_within(OLD) { PATIENCE / 4 } else { PATIENCE };
+        it.is_silent = (it.is_silent && it.word.is_none()) || cx.now - it.oldest.1 >= patience;
         match it.word {
             _ if slot < it.known_before || key == members.key() => {}
             Some(word) => self.keeper.read_list(cx, word.peer, word.at),
@@ -117,20 +134,21 @@ impl Parts {
     pub fn on_ask_passed(&mut self, cx: &mut Cx, peer: PeerId, proposer: PublicKey, slot: Slot) {
         if links::is_follower(peer) && slot < *cx.members.live_slots().start() {
             self.ask_proposer(cx, slot, proposer);
-            let before = self.closing.0.get(&proposer).map_or(0, |it| self.known_before(it));
-            if slot < before && !cx.is_clogged(peer) {
-                cx.send(peer, Lookup::Passed { proposer, before });
+            let slots = self.closing.0.get(&proposer).map_or(Slots::NONE, |it| self.known(it));
+            if slot < slots.end && !cx.is_clogged(peer) {
+                cx.send(peer, Lookup::Passed { proposer, slots });
             }
         }
     }
 }
 
 impl Closing {
-    pub fn on_passed(&mut self, cx: &Env, peer: PeerId, proposer: PublicKey, before: Slot) {
+    pub fn on_passed(&mut self, cx: &Env, peer: PeerId, proposer: PublicKey, slots: Slots) {
+        let (from, before) = (Some(slots.start), slots.end);
         if let Some(it) =
             self.0.get_mut(&proposer).filter(|it| cx.is_follower() && before > it.known_before)
         {
-            it.word.get_or_insert(Word { peer, before, at: cx.now });
+            it.word.get_or_insert(Word { peer, before, from, at: cx.now });
         }
     }
 

@@ -104,7 +104,10 @@ impl Custody {
 
     /// Another process may have acted for this key, so the ledger may lack what that has confirmed.
     pub fn on_twin(&mut self, now: Time, members: &Membership) {
-        self.run(now, members, |parts, cx| parts.keeper.begin_round(cx));
+        self.run(now, members, |parts, cx| {
+            parts.keeper.note_twin(cx);
+            parts.keeper.begin_round(cx);
+        });
     }
 
     /// The chain has given a validator set after its first slot.
@@ -226,6 +229,14 @@ impl Custody {
         key: PublicKey,
     ) -> Option<bool> {
         self.parts.has_heard_proposer(&self.env(now, members), slot, key)
+    }
+
+    /// True if this node is in touch with a quorum, and those who could vouch for a slot stay away.
+    pub fn is_out_of_reach(&self, now: Time, members: &Membership, slot: Slot) -> bool {
+        let env = self.env(now, members);
+        self.has_proof(&env, Proof::Latest, Slots::onwards(members.slot())).is_ok()
+            && self.keeper().has_long_doubted(now, slot)
+            && !self.view.is_ahead
     }
 
     /// True if a past slot has a header that this node can neither accept nor rule out. An [`Input::Close`] may settle that.

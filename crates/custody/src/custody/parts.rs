@@ -90,7 +90,12 @@ impl Parts {
                 self.keeper.supply(cx, Supply { block, askers });
             }
             Input::Drain(is_draining) => self.keeper.set_draining(cx, is_draining),
-            Input::Standby(is_standby) => self.keeper.set_standby(is_standby),
+            Input::Standby(is_standby) => {
+                self.keeper.set_standby(is_standby);
+                if is_standby {
+                    self.keeper.note_twin(cx);
+                }
+            }
             Input::Spare(peer, message) => self.keeper.on_spare(cx, peer, *message),
             Input::Refused(peer, slot) => self.keeper.on_refused(peer, slot),
             Input::Disk(news) => {
@@ -185,8 +190,8 @@ impl Parts {
             Lookup::AskPassed { proposer, slot } => {
                 return self.on_ask_passed(cx, peer, proposer, slot);
             }
-            Lookup::Passed { proposer, before } => {
-                return self.closing.on_passed(cx, peer, proposer, before);
+            Lookup::Passed { proposer, slots } => {
+                return self.closing.on_passed(cx, peer, proposer, slots);
             }
             Lookup::Found { ref found } => {
                 if let Some(header) = self.search.on_found(cx, peer, found) {

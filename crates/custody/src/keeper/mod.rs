@@ -266,6 +266,7 @@ impl Keeper {
                 self.dating.is_disk_unread = is_unread;
             }
             DiskNews::Promised(root, claims) => self.ledger.on_promised(cx.now, root, claims),
+            DiskNews::Emptied(slot) => self.on_emptied_earlier(slot),
             DiskNews::DeletedBefore(slot) => self.expiry.deleted_before = slot,
             DiskNews::Looked => self.on_looked(cx),
         }

@@ -110,6 +110,13 @@ impl Candidates {
         self.all.range(keys).rev().map(|(_, candidate)| candidate)
     }
 
+    pub fn remove_lister(&mut self, header: &Header, peer: PeerId) {
+        if let Some(candidate) = self.all.get_mut(&key(header)) {
+            candidate.listers.remove(peer.0);
+            candidate.vouchers.remove(peer.0);
+        }
+    }
+
     pub fn rule_out(&mut self, header: &Header) {
         self.all.entry(key(header)).and_modify(|candidate| candidate.is_ruled_out = true);
     }
@@ -177,6 +184,7 @@ impl Candidates {
         }
         if let Some((candidate, lister)) = self.all.get_mut(&key(&header)).zip(lister) {
             candidate.is_ruled_out &= !candidate.listers.insert(lister.peer.0);
+            candidate.is_ruled_out &= !lister.vouches || candidate.vouchers.contains(lister.peer.0);
             if lister.vouches
                 && candidate.vouchers.insert(lister.peer.0)
                 && candidate.vouchers.len() == 1

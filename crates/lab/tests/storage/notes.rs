@@ -76,6 +76,15 @@ fn the_told_and_the_reached_slot_come_back() {
     assert_eq!((store.told(), store.heard().reached), (Some(5), 90));
 }
 
+#[test]
+fn an_emptied_disk_says_so_until_it_has_recovered() {
+    let disk = MemoryDisk::default();
+    for slot in [Some(7), None] {
+        open(&disk).perform(DiskJob::Emptied(slot));
+        assert_eq!(open(&disk).heard().emptied_in, slot);
+    }
+}
+
 /// Cuts the power after each change that `work` makes to `before`. Gives `check` its result and the next start.
 fn cut_everywhere<T>(
     before: &MemoryDisk,

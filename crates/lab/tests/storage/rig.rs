@@ -30,6 +30,7 @@ pub struct Heard {
     pub is_unread: bool,
     pub are_pins_saved: bool,
     pub pins: Vec<(PublicKey, PinRecord)>,
+    pub emptied_in: Option<u64>,
     pub reached: Slot,
     pub draining: Option<Result<bool, DiskError>>,
     now: Time,
@@ -76,6 +77,7 @@ impl Heard {
             DiskNews::Saved(id, outcome) => _ = self.saved.insert(id, outcome),
             DiskNews::Tombstones(roots) => self.tombstones = roots,
             DiskNews::DeletedBefore(_) => {}
+            DiskNews::Emptied(slot) => self.emptied_in = Some(slot),
             DiskNews::Reached(slot) => self.reached = slot,
             DiskNews::Pins(records) => self.pins.extend(records),
             DiskNews::PinsSaved(outcome) => self.are_pins_saved = outcome.is_ok(),

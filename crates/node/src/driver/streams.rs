@@ -29,6 +29,8 @@ pub enum Age {
     Closing,
     /// That, but its proposer is silent, and may yet bring a block.
     Unheard,
+    /// Its time is over, and those who may have its block are away.
+    OutOfReach,
     Expired,
 }
 
@@ -79,14 +81,24 @@ impl Driver {
         let is_its = |header: &Header| proposer.is_none_or(|key| key == header.proposer);
         let header = swarm.headers_of(slot).find(is_its);
         let (calendar, current) = (swarm.calendar(), swarm.slot());
-        let age = if slot >= *calendar.live(current).start() || self.knows_headers(slot).is_err() {
+        let age = if slot >= *calendar.live(current).start() {
             Age::Open
+        } else if self.knows_headers(slot).is_err() {
+            let is_out_of_reach = self.swarm().is_out_of_reach(self.now.time, slot);
+            if is_out_of_reach && self.check_retained_sets().is_ok() {
+                Age::OutOfReach
+            } else {
+                Age::Open
+            }
         } else if self.swarm().is_slot_expired(slot, true) {
             Age::Expired
         } else if header.is_some() {
             Age::Over
         } else if self.swarm().is_closed(slot) && !self.swarm().doubts_slot(slot) {
-            let is_heard = proposer.map_or(Some(true), |key| {
+            // Any validator may have been named for a slot that this node was not told.
+            let has_none = !self.swarm().live().members().is_untold(slot)
+                || self.swarm().live().members().key_count() == 1;
+            let is_heard = proposer.map_or(Some(has_none), |key| {
                 self.handle(custody::Input::AskProposer(slot, key));
                 self.swarm().has_heard_proposer(slot, key)
             });

@@ -149,6 +149,7 @@ impl StreamReader {
                 }
                 // A stream that has broken off must be called abandoned, even if its proposer is dead.
                 (_, _, None, Age::Over | Age::Unheard) => Err(abandoned(Abandonment::Unfinished)),
+                (_, _, None, Age::OutOfReach) => Err(StreamPart::End(StreamEnd::Missing)),
                 (_, _, None, Age::Expired) => Err(StreamPart::End(StreamEnd::Expired)),
                 (.., age) => {
                     let pause = if age == Age::Closing { SLOT_POLL / 10 } else { SLOT_POLL };

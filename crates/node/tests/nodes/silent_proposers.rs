@@ -26,3 +26,16 @@ async fn an_empty_slot_is_abandoned_only_once_its_proposer_has_passed_it() {
     let unfinished = StreamEnd::Abandoned { reason: Abandonment::Unfinished };
     crate::common::eventually(async || end_of(&nodes[3], 0).await == unfinished).await;
 }
+
+#[tokio::test]
+async fn a_slot_whose_proposer_was_never_named_is_missing() {
+    let cluster = Cluster::new(4);
+    let set = Cluster::set(0, &cluster.validators).taking(swell_node::Turns::Told);
+    let nodes =
+        Vec::from_iter((0..4).map(|it| cluster.builder_in(it, set.clone()).start().unwrap()));
+    crate::common::ready(&nodes).await;
+    for slot in 1..6 {
+        advance(&nodes, slot).await;
+    }
+    assert_eq!(end_of(&nodes[3], 0).await, StreamEnd::Missing);
+}

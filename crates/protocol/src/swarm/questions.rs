@@ -322,6 +322,11 @@ impl Swarm {
         self.custody.has_heard_proposer(self.now, self.members(), slot, key)
     }
 
+    /// True if this node is in touch with a quorum, and those who could vouch for a slot stay away.
+    pub fn is_out_of_reach(&self, now: Time, slot: Slot) -> bool {
+        self.custody.is_out_of_reach(now, self.members(), slot)
+    }
+
     /// True if a past slot has a header that this node can neither accept nor rule out.
     pub fn doubts_slot(&self, slot: Slot) -> bool {
         self.custody.doubts_slot(self.now, self.members(), slot)

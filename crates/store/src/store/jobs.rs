@@ -76,6 +76,10 @@ impl Store {
                 jobs.has_ticked = true;
                 return Some(Queue::Write);
             }
+            DiskJob::Emptied(slot) => {
+                locked(&self.hints).slots.emptied_in = slot;
+                return Some(Queue::Write);
+            }
             DiskJob::Reached(slot) => {
                 let mut hints = locked(&self.hints);
                 hints.slots.reached = slot.max(hints.unreported_slot);

@@ -108,10 +108,15 @@ impl Store {
         let found = found?;
         let reached = hints.slots.reached.max(found.reached);
         let deleted_before = hints.slots.deleted_before.max(found.deleted_before);
-        hints.slots = Slots { told: hints.slots.told.or(found.told), deleted_before, reached };
+        let emptied_in = hints.slots.emptied_in.or(found.emptied_in);
+        hints.slots =
+            Slots { told: hints.slots.told.or(found.told), deleted_before, reached, emptied_in };
         hints.unreported_slot = reached;
         drop(hints);
         self.announce(DiskNews::Reached(reached));
+        if let Some(slot) = found.emptied_in {
+            self.announce(DiskNews::Emptied(slot));
+        }
         if deleted_before > 0 {
             self.announce(DiskNews::DeletedBefore(deleted_before));
         }

@@ -37,8 +37,8 @@ wire_enum! {
         12 => PastSets { first_slots: List<Slot, PAST_SETS_PER_MESSAGE> },
         /// Asks an upstream whether a proposer can still bring a block for this slot.
         13 => AskPassed { proposer: PublicKey, slot: Slot },
-        /// The answer, if it is no: the upstream has every header that the proposer will ever have before this slot.
-        14 => Passed { proposer: PublicKey, before: Slot },
+        /// The answer, if it is no: the upstream has every header that the proposer will ever have for these slots.
+        14 => Passed { proposer: PublicKey, slots: super::repair::Slots },
     }
 }
 

@@ -149,6 +149,8 @@ wire_struct! {
         pub emptied_in: Option<Slot>,
         /// Earlier slots were deleted under a shorter retention.
         pub deleted_before: Slot,
+        /// Another process with the sender's key may have signed for earlier slots.
+        pub twin_before: Slot,
         /// True if the sender hears of new blocks only from lists.
         pub is_outside: bool,
     }
@@ -162,6 +164,7 @@ impl Coverage {
         slot: Slot::MAX,
         emptied_in: None,
         deleted_before: 0,
+        twin_before: 0,
         is_outside: false,
     };
 }

@@ -46,7 +46,10 @@ fn lookups(header: Header, receipt: &Receipt) -> Vec<(&'static str, Control)> {
         ("Lookup::Linked", Lookup::Linked { set: 7, positions: List(vec![1, 300]) }),
         ("Lookup::PastSets", Lookup::PastSets { first_slots: List(vec![10, 300]) }),
         ("Lookup::AskPassed", Lookup::AskPassed { proposer: header.proposer, slot: 300 }),
-        ("Lookup::Passed", Lookup::Passed { proposer: header.proposer, before: 301 }),
+        (
+            "Lookup::Passed",
+            Lookup::Passed { proposer: header.proposer, slots: Slots { start: 3, end: 301 } },
+        ),
         ("Lookup::PollVia", Lookup::PollVia { target: key, nonce }),
         ("Lookup::PollFor", Lookup::PollFor { asker: key, nonce }),
         ("Lookup::Signed", Lookup::Signed { statement, signature }),
@@ -73,6 +76,7 @@ fn repairs(header: Header) -> Vec<(&'static str, Control)> {
         slot: 301,
         emptied_in: Some(8),
         deleted_before: 2,
+        twin_before: 3,
         is_outside: true,
     };
     let route = Route { asker: header.proposer, lister: header.proposer, id: 5 };

@@ -86,7 +86,18 @@ impl Keeper {
 
     fn rules_out(&self, cx: &Env, candidate: &Candidate, since: Time) -> bool {
         if !cx.is_follower() {
-            return self.is_ruled_out(cx, candidate.header.slot, since, &candidate.vouchers);
+            // A block that is only too large for this node may be its slot's, so its proposer's word has weight.
+            let proposer = cx
+                .members
+                .find(&candidate.header.proposer)
+                .filter(|_| !is_too_large(cx, candidate));
+            return self.is_ruled_out(
+                cx,
+                candidate.header.slot,
+                since,
+                &candidate.vouchers,
+                proposer,
+            );
         }
         // One honest upstream is enough, and it may be the one that lists the header.
         let mut lists = self.repairing.blocks.since(since);
@@ -103,7 +114,7 @@ impl Keeper {
             })
     }
 
-    /// Begins to settle the headers that this node cannot list to its followers, and gives their slots.
+    /// Begins to settle each header for this node's followers, and gives the slots of those that it cannot list.
     pub(super) fn dispute_for_followers(&mut self, cx: &Env) -> Slots {
         if !cx.links.all.iter().any(|link| links::is_follower(link.peer)) {
             return Slots::NONE;
@@ -113,7 +124,6 @@ impl Keeper {
             !it.is_ruled_out
                 && (block.slot < cx.members.slot() || cx.now - it.seen_at >= NAMING_TIME)
                 && self.is_unjudged(cx, it)
-                && self.ledger.get(block.root).is_none_or(|it| it.leases_of(block).next().is_none())
         };
         let (mut slots, mut ruled_out) = (Slots::NONE, Vec::new());
         for (nth, it) in
@@ -122,7 +132,11 @@ impl Keeper {
             if nth < WEIGHED_AT_ONCE && self.rules_out(cx, it, it.seen_at) {
                 ruled_out.push(it.header);
             } else {
-                slots = slots.join(Slots::only(it.header.slot));
+                let block = it.header.id();
+                if self.ledger.get(block.root).is_none_or(|it| it.leases_of(block).next().is_none())
+                {
+                    slots = slots.join(Slots::only(block.slot));
+                }
                 self.repairing.reading.dispute(cx.now, it.header.slot, it.seen_at);
             }
         }

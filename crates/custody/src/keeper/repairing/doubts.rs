@@ -15,7 +15,8 @@ use swell_types::wire::repair::{Coverage, Slots};
 use swell_types::{Epoch, IndexSet, PeerId, Slot, Time};
 
 use super::knowledge::first_open;
-use crate::cx::Env;
+use crate::DiskJob;
+use crate::cx::{Cx, Env};
 use crate::keeper::Keeper;
 use crate::keeper::expiry::is_slot_guessed;
 
@@ -64,12 +65,16 @@ pub struct Doubts {
     marked_at: Time,
     /// True if, at the last mark, this member's links could all have been liars.
     had_few_links: bool,
+    /// The number of live links at the last tick.
+    links: usize,
     /// The slot in which the last set has ended, or the later one in which its last slot has closed.
     set_ended_in: Slot,
-    /// The slot in which this process has begun with an empty disk. It is the last of all until the node has caught up.
+    /// The slot in which this disk has begun empty. It is the last of all until the node has caught up.
     emptied_in: Option<Slot>,
     /// True once the node has had no doubt, and every block.
     has_recovered: bool,
+    /// The last [`DiskJob::Emptied`].
+    noted: Option<Slot>,
 }
 
 impl Doubts {
@@ -217,16 +222,23 @@ impl Keeper {
             Some(list) => is_sure(list) || !list.emptied_in.is_some_and(has_forgotten),
             None => Some(peer) == me && !own.is_some_and(has_forgotten),
         };
+        // A certificate needs a third besides its proposer, and a proposer that remembers would list its block.
+        let rest = || quorum::validators(set).filter(|&peer| !remembers(peer));
+        let proposer = rest().min_by_key(|&peer| set.stake(peer));
+        let signers = Weight::of(set, rest().filter(|&peer| Some(peer) != proposer));
         cx.reached(set, remembers).is_quorum()
+            || (!signers.includes_honest() && cx.reached(set, is_read).is_quorum())
     }
 
     /// True if so many lists since this time lack a header of this slot that it can have no certificate.
+    /// Its `proposer` counts towards no certificate, so its list counts with those once it has been read.
     pub(in crate::keeper) fn is_ruled_out(
         &self,
         cx: &Env,
         slot: Slot,
         since: Time,
         vouchers: &IndexSet,
+        proposer: Option<PeerId>,
     ) -> bool {
         let set = cx.members.epoch_of(slot).unwrap_or(cx.quorum.epoch());
         let lacks_it = |peer: PeerId| {
@@ -236,7 +248,12 @@ impl Keeper {
             }) && !vouchers.contains(peer.0)
         };
         let lacking = Weight::of(set, quorum::validators(set).filter(|&it| lacks_it(it)));
-        if cx.complete_quorum(set, quorum::validators(set).filter(|&it| lacks_it(it))) {
+        let is_no_signer = |&it: &PeerId| {
+            lacks_it(it)
+                || (Some(it) == proposer
+                    && self.repairing.blocks.coverage(it, Time::ZERO).is_some())
+        };
+        if cx.complete_quorum(set, quorum::validators(set).filter(is_no_signer)) {
             // That an emptied node lacks the header says nothing, however much stake it has.
             let emptied_in = self.repairing.knowledge.doubts.emptied_in;
             return !emptied_in.is_some_and(|it| may_have_signed(cx, it, slot))
@@ -258,6 +275,12 @@ impl Keeper {
         cx.quorum.is_sample_carried(lacks_it)
             && RARE * ayes <= sample().filter(|&&it| lacks_it(it)).count()
             && RARE as f64 * Weight::of(set, vouchers.iter().map(PeerId)).share() <= 1.0
+    }
+
+    /// True if a slot has been in doubt for so long that those who could vouch for it must be away.
+    pub(crate) fn has_long_doubted(&self, now: Time, slot: Slot) -> bool {
+        let mut doubts = self.repairing.knowledge.doubts.iter();
+        doubts.any(|doubt| doubt.slots.contains(slot) && now - doubt.since >= NOTICE_TIME)
     }
 
     /// Drops the slots that have expired or are vouched for from both ends of each doubt.
@@ -302,7 +325,13 @@ impl Keeper {
         is_open.then_some(doubt)
     }
 
-    pub(super) fn tick_doubts(&mut self, cx: &Env) {
+    /// An earlier process began with an empty disk, and did not recover.
+    pub(in crate::keeper) fn on_emptied_earlier(&mut self, slot: Slot) {
+        let doubts = &mut self.repairing.knowledge.doubts;
+        (doubts.emptied_in, doubts.noted, doubts.has_recovered) = (Some(slot), Some(slot), false);
+    }
+
+    pub(super) fn tick_doubts(&mut self, cx: &mut Cx) {
         let is_in_step = cx.view.is_caught_up(cx.members) && !is_slot_guessed(cx);
         let hears_blocks = self.is_in_touch(cx)
             && !cx.view.is_ahead
@@ -316,7 +345,17 @@ impl Keeper {
             doubts.emptied_in = Some(cx.frontier().max(cx.view.reached));
         }
         doubts.has_recovered |= has_blocks && doubts.iter().next().is_none();
+        let emptied_in = doubts.emptied_in();
+        if std::mem::replace(&mut doubts.noted, emptied_in) != emptied_in {
+            cx.disk(DiskJob::Emptied(emptied_in));
+        }
         doubts.marks = doubts.marks.map(|mark| mark.min(first_open(cx)));
+        let has_few = has_few_links(cx) && !cx.members.is_outside();
+        let links = cx.live_peers().count();
+        // The link that has gone may have been the last honest one.
+        if std::mem::replace(&mut doubts.links, links) > links && has_few && hears_blocks {
+            doubts.on_gap(cx.now, cx.members.slot());
+        }
         if is_in_step && hears_blocks && cx.now - doubts.marked_at >= NOTICE_TIME {
             if is_unwatched {
                 doubts.on_gap(cx.now, cx.members.slot());

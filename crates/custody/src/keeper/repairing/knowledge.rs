@@ -42,6 +42,7 @@ pub struct Knowledge {
     outage_at: Time,
     partitioned_since: Option<Time>,
     was_ahead: bool,
+    twin_before: Slot,
     pub doubts: Doubts,
     /// Honest peers have deleted earlier slots under a shorter retention.
     deleted_before: Slot,
@@ -264,6 +265,17 @@ impl Keeper {
         self.expiry.deleted_before.max(self.repairing.knowledge.deleted_before)
     }
 
+    /// Another process with this key may have been signing until now.
+    pub(crate) fn note_twin(&mut self, cx: &Env) {
+        self.repairing.knowledge.twin_before =
+            cx.members.calendar().after(cx.frontier(), cx.members.leeway());
+    }
+
+    /// The value of [`Coverage::twin_before`].
+    pub(crate) fn twin_before(&self) -> Slot {
+        self.repairing.knowledge.twin_before
+    }
+
     /// Begins a check, unless one is running.
     pub(crate) fn check(&mut self, cx: &mut Cx) {
         self.repairing.knowledge.begin_check(cx);
@@ -327,6 +339,9 @@ impl Keeper {
             slot: if is_changing { members.slot() } else { Slot::MAX },
             emptied_in: doubts.emptied_in().filter(|_| !is_for_follower),
             deleted_before: if deleted > members.oldest_slot() { deleted } else { 0 },
+            twin_before: Some(self.twin_before())
+                .filter(|&it| it > members.oldest_with_epoch())
+                .unwrap_or(0),
             is_outside: self.repairing.is_outside(cx),
         }
     }

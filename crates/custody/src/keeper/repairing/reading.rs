@@ -42,13 +42,14 @@ impl Reading {
 }
 
 impl Keeper {
-    pub(crate) fn has_read(&self, peer: PeerId, since: Time) -> bool {
-        self.repairing.blocks.coverage(peer, since).is_some()
+    /// What a peer's list covers, if it has been read since this time.
+    pub(crate) fn list_of(&self, peer: PeerId, since: Time) -> Option<&Coverage> {
+        self.repairing.blocks.coverage(peer, since)
     }
 
     /// Reads one peer's list, unless that has been done since this time.
     pub(crate) fn read_list(&mut self, cx: &mut Cx, peer: PeerId, since: Time) {
-        if self.has_read(peer, since) {
+        if self.list_of(peer, since).is_some() {
             return;
         } else if cx.is_live(peer) {
             self.repairing.blocks.begin(cx.now, peer, None);

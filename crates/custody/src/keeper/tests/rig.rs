@@ -30,6 +30,7 @@ pub struct Disk {
     tombstones: Vec<Root>,
     running_time: Duration,
     reached: Slot,
+    emptied_in: Option<Slot>,
     is_draining: bool,
     pub is_full: bool,
     /// The roots whose first chunk is damaged, which only a read shows.
@@ -191,6 +192,7 @@ impl Net {
         self.sets[1..].iter().for_each(|set| _ = members.add_epoch(set));
         self.nodes[node].process = Some((Custody::new(config, &members, self.now), members));
         self.disk_says(node, DiskNews::Reached(disk.reached));
+        disk.emptied_in.into_iter().for_each(|it| self.disk_says(node, DiskNews::Emptied(it)));
         self.disk_says(node, DiskNews::Draining(Ok(disk.is_draining)));
         self.disk_says(node, DiskNews::Tombstones(disk.tombstones));
         self.disk_says(node, DiskNews::Pins(disk.pins));
@@ -619,6 +621,7 @@ impl Net {
                 disk.is_draining = is_draining;
                 DiskNews::Draining(Ok(is_draining))
             }
+            DiskJob::Emptied(slot) => return disk.emptied_in = slot,
             DiskJob::Reached(slot) => return disk.reached = slot,
             DiskJob::Pins { records, is_all: true } => return disk.pins = records,
             DiskJob::Pins { .. } if disk.is_full => DiskNews::PinsSaved(Err(DiskError)),

@@ -72,6 +72,7 @@ fn a_node_that_skips_a_round_gives_no_older_header_of_its_bytes() {
 fn a_header_that_only_its_signer_lists_is_ruled_out() {
     for count in [4, 140] {
         let mut net = without_schedule(count);
+        net.stop(1);
         let root = net.block(100);
         published_to_those_told(&mut net, root, 1);
         (0..6).for_each(|_| net.advance(1));

@@ -125,17 +125,31 @@ fn an_emptied_signer_completes_no_quorum_for_the_slots_before_its_start() {
         replace_disk(&mut net, 2);
         (3..5).for_each(|node| net.start(node));
         assert_never_denied(&mut net, 2..5, root);
+        net.restart(2);
+        assert_never_denied(&mut net, 2..5, root);
         net.advance(10);
         net.run(2);
         for node in 2..5 {
             assert!(
                 is_ready(&net, node) && lists_slot(&net, node, 9) && !lists_slot(&net, node, 2)
             );
+            let (custody, members) = net.nodes[node].process.as_ref().unwrap();
+            assert!(custody.is_out_of_reach(net.now, members, 2));
             assert!(earlier.is_none_or(|root| gives_header(&net, node, root)));
         }
         split(&mut net, 0..0);
         assert_soon_known(&mut net, 2..5, root);
     }
+}
+
+#[test]
+fn one_wiped_and_one_dead_validator_of_four_can_hide_no_certificate() {
+    let mut net = with_stakes(&[1; 4], 0, first_has_every_turn());
+    let root = published(&mut net, 0..4);
+    net.advance(5);
+    net.stop(3);
+    replace_disk(&mut net, 2);
+    assert_soon_known(&mut net, 0..3, root);
 }
 
 #[test]
@@ -176,7 +190,7 @@ fn behind_nat_one_liars_list_is_not_a_quorums() {
         if restarts {
             net.restart(6)
         } else {
-            net.run(11)
+            net.run(1)
         }
         assert_never_denied(&mut net, 6..7, root);
         net.start(0);

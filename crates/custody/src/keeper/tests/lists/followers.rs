@@ -274,3 +274,38 @@ fn a_proposer_that_is_cut_off_or_lags_may_yet_bring_a_block() {
         assert_eq!(nodes.map(|node| hear_proposer(&mut tree, node, root)), [(true, true); 4]);
     }
 }
+
+#[test]
+fn a_process_that_has_taken_over_does_not_speak_for_its_twins_slots() {
+    let mut tree = Tree::new(Net::new(4, 0, by_default));
+    let (nodes, root) = ([tree.follow(&[3]), 1, 0], tree.net.block(100));
+    tree.net.call(0, |custody, now, members| custody.on_twin(now, members));
+    tree.net.advance(6);
+    tree.run(5);
+    assert_eq!(nodes.map(|node| hear_proposer(&mut tree, node, root)), [(false, false); 3]);
+}
+
+#[test]
+fn a_follower_rules_out_a_header_that_its_upstream_has() {
+    let mut tree = Tree::new(without_schedule(4));
+    let sentry = tree.follow(&[3]);
+    let node = tree.follow(&[sentry]);
+    tree.net.advance(5);
+    let root = named_and_published(&mut tree.net, 0..1);
+    tree.net.advance(10);
+    tree.run(15);
+    assert_eq!([sentry, node].map(|node| tree.header(node, root)), [Ok(None); 2]);
+}
+
+#[test]
+fn a_follower_does_not_wait_twice_for_a_dead_proposer() {
+    let mut tree = Tree::new(Net::new(4, 0, by_default));
+    let (node, root) = (tree.follow(&[3]), tree.net.block(100));
+    tree.net.stop(0);
+    tree.net.advance(6);
+    assert_eq!(hear_proposer(&mut tree, node, root), (false, false));
+    tree.run(10);
+    let began_at = tree.net.now;
+    assert_eq!(hear_proposer(&mut tree, node, root), (false, false));
+    assert!(tree.net.now - began_at < Duration::from_millis(500));
+}
