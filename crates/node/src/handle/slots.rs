@@ -65,6 +65,12 @@ impl Node {
         question: impl Fn(&mut Driver) -> Result<T, Error> + Copy + Send + 'static,
     ) -> Result<T, Error> {
         let deadline = Instant::now() + CHECK_PATIENCE;
+        let asked_at = self.ask(|driver| driver.swarm().now()).await?;
+        // A node that was not in touch at first has not read lists for this question yet.
+        let question = move |driver: &mut Driver| match driver.await_lists(Some(asked_at)) {
+            Some(_) => Err(Error::CatchingUp),
+            None => question(driver),
+        };
         self.await_lists(subject).await?;
         loop {
             match self.ask(move |driver| (question(driver), driver.swarm().has_quorum())).await? {

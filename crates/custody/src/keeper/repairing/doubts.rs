@@ -340,6 +340,15 @@ impl Keeper {
         let emptied_in = self.repairing.knowledge.doubts.emptied_in();
         let has_blocks = !self.may_lack_blocks()
             && !emptied_in.is_some_and(|slot| self.lacks_header_before(cx, slot));
+        let has_past =
+            |slot| self.ledger.in_slots(0..slot).any(|(_, it)| it.claim.signed().is_some());
+        if is_in_step
+            && self.twin_before() == 0
+            && emptied_in.is_some_and(|it| it < Slot::MAX && has_past(it))
+        {
+            // A block of its earlier disk may be at a validator that is away.
+            self.note_twin(cx);
+        }
         let doubts = &mut self.repairing.knowledge.doubts;
         if is_in_step && doubts.emptied_in == Some(Slot::MAX) {
             doubts.emptied_in = Some(cx.frontier().max(cx.view.reached));

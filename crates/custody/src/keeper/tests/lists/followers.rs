@@ -309,3 +309,16 @@ fn a_follower_does_not_wait_twice_for_a_dead_proposer() {
     assert_eq!(hear_proposer(&mut tree, node, root), (false, false));
     assert!(tree.net.now - began_at < Duration::from_millis(500));
 }
+
+#[test]
+fn a_wiped_proposer_does_not_speak_for_its_earlier_slots() {
+    let mut tree = Tree::new(Net::new(4, 0, by_default));
+    let root = published(&mut tree.net, [0, 3]);
+    tree.net.stop(3);
+    tree.net.advance(1);
+    published(&mut tree.net, 0..3);
+    tree.net.advance(6);
+    tree.net.wipe(0);
+    tree.run(10);
+    assert_eq!(hear_proposer(&mut tree, 1, root), (false, false));
+}
