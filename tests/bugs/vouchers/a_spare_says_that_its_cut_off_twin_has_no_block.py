@@ -1,13 +1,13 @@
-"""A proposer has a spare that stands by. It publishes on time, as its link fails for 6 s. Readers
-at the other validators and at the spare are told that the slot is over and has no block. The link
-returns, and a second reader gets the block.
+"""A proposer has a spare that stands by. It publishes on time, as its link fails for 6 s, and the
+spare takes over. Readers at the spare and at the other validators are told that the slot is over
+and has no block. The link returns, and a second reader gets the block.
 
 Promise: cutting off a node never costs a right answer. `abandoned` is final, and the end for a
 block that may yet come is `missing` (U61).
 
-Cause: custody/src/custody/closing.rs takes the word of any process with the proposer's key.
-`has_heard_proposer` is true at once for the node's own key, even at a standby. `ask_proposer` takes
-the slot and the list of whichever twin has the link.
+Cause: custody/src/custody/closing.rs takes the word of any process with the proposer's key, even
+for slots in which it stood by. `has_heard_proposer` is true at once for the node's own key.
+`ask_proposer` takes the slot and the list of whichever twin has the link.
 
 With --control the proposer has no spare."""
 
