@@ -1,4 +1,4 @@
-"""A chain names its proposers, and one validator of four is down. Only the proposer enters one slot,
+"""A chain names its proposers, and one of four is down. Only the proposer enters one slot,
 and publishes there. The other two skip it, so the block can have no certificate. They answer that
 slot's list with 503, and never end a reader's wait, until the fourth returns or the slot expires.
 
