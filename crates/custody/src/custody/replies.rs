@@ -67,7 +67,10 @@ impl Parts {
         let replies = self.search.get(root).map(|it| {
             it.weigh(cx, since, &owing_epochs(cx, named_slot), self.keeper.pinned_by(cx.now, root))
         });
-        Evidence { ledger, replies: replies.unwrap_or_default(), named_slot, ..general }
+        let mut replies = replies.unwrap_or_default();
+        // The quorum that has denied the block includes this node.
+        replies.is_denied &= !self.keeper.may_have_forgotten(cx);
+        Evidence { ledger, replies, named_slot, ..general }
     }
 
     pub fn on_find(&mut self, cx: &mut Cx, peer: PeerId, find: Find) {
@@ -107,6 +110,8 @@ impl Parts {
             Reply::Unsure
         } else if facts.readable > 0 {
             Reply::Part { chunks: facts.readable }
+        } else if self.keeper.may_have_forgotten(cx) {
+            Reply::Unsure
         } else if let Some(owner) = self.keeper.pinned_by(cx.now, root).min_by_key(is_live) {
             Reply::Pinned { owner, is_deleted: facts.is_deleted }
         } else if facts.is_deleted {

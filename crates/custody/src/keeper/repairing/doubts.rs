@@ -277,6 +277,15 @@ impl Keeper {
             && RARE as f64 * Weight::of(set, vouchers.iter().map(PeerId)).share() <= 1.0
     }
 
+    /// True if an earlier disk may have signed for a block that this node has not heard of.
+    pub(crate) fn may_have_forgotten(&self, cx: &Env) -> bool {
+        let doubts = &self.repairing.knowledge.doubts;
+        let Some(emptied_in) = doubts.emptied_in() else { return false };
+        let end = cx.members.calendar().after(emptied_in, cx.members.leeway());
+        let mut own = sets(cx).filter(|(set, _)| set.find(&cx.members.key()).is_some());
+        own.any(|(_, it)| doubts.touch(Proof::Denial, Slots { end: it.end.min(end), ..it }))
+    }
+
     /// True if a slot has been in doubt for so long that those who could vouch for it must be away.
     pub(crate) fn has_long_doubted(&self, now: Time, slot: Slot) -> bool {
         let mut doubts = self.repairing.knowledge.doubts.iter();

@@ -335,3 +335,18 @@ fn a_node_that_holds_its_lane_does_not_call_the_block_missing_while_it_is_cut_of
     net.run(1);
     assert!((0..60).any(|_| absence(&mut net, 15, root) == Absence::Missing));
 }
+
+#[test]
+fn an_emptied_signer_that_is_ready_makes_no_republished_block_expired() {
+    let mut net = with_stakes(&[1, 2, 2, 5], 0, first_has_every_turn());
+    net.configure = short_slots;
+    (0..4).for_each(|node| net.restart(node));
+    let root = expired(&mut net);
+    net.stop(3);
+    net.publish(root, 0..3);
+    [0, 2].into_iter().for_each(|node| net.stop(node));
+    net.wipe(1);
+    net.start(3);
+    net.wait_until_ready(1);
+    assert_eq!([1, 3].map(|node| absence(&mut net, node, root)), [Absence::CatchingUp; 2]);
+}
