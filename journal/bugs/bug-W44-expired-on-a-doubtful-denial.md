@@ -11,3 +11,5 @@
 **Tests.** `a_signer_that_is_refilling_…` and `a_block_that_was_supplied_again_…` in `crates/custody/src/keeper/tests/lists.rs`.
 
 **Cost.** Such gets say `catching_up`. In a large set, the asker may hear fewer than two keepers.
+
+**Later.** Once the wiped node was ready, its denial counted again. It now denies nothing while it doubts the slots before its start: `an_emptied_signer_that_is_ready_makes_no_republished_block_expired`.
