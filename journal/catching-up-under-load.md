@@ -31,3 +31,8 @@ And a holder sends a peer no old piece while it has a live one for it, so the 8%
 We found no defect in `swell sim scenarios/brief-storm.toml --blocks 3 --diagnose`. The first chunk comes after 35 ms, and the last after 1.95 s.
 The median uplink is busy for 1.98 s: it sends 1.24 blocks, of which 0.06 are resends, 0.06 surplus, 0.04 proofs and 0.04 control. So the links bound it, and real nodes stay at 2.03 s.
 We did not look at the 2.4 s among 1,000.
+
+## A follower's order of asking
+
+After a cut of 30 s at half load, a follower gets most of 60 blocks in the order of asking. But three of the first fifteen had not come after 60 s.
+We suspected that a root goes to the back once it has been asked for. Letting it keep its place unless the upstream had failed to offer it left four late, so that was undone. The cause is not traced.

@@ -82,11 +82,18 @@ impl Forwarder {
         let (block, links) = (self.header.id(), &at.peers.links);
         let has_room = |&peer: &PeerId| links.is_live(peer) && !links.is_congested(peer);
         let linked = peers_at(&self.epoch, positions).filter(|&it| it != asker).filter(has_room);
-        let checking = if self.epoch.roster().can_aggregate() { CHECKING_COST } else { 0 };
-        for signer in linked.choose_multiple(&mut cx.rng, MAX_SIGNERS) {
+        // Each message costs 1. The chain bounds the questions for the receipts of fresh blocks.
+        let (asking, per_message) = match self.epoch.roster().can_aggregate() {
+            true => (CHECKING_COST, 1),
+            false => (usize::from(!at.is_fresh(cx.now, block)), Message::MAX_RECEIPTS),
+        };
+        for (nth, signer) in
+            linked.choose_multiple(&mut cx.rng, MAX_SIGNERS).into_iter().enumerate()
+        {
             let must_ask = !self.checked.contains_key(&signer)
                 && self.asked.get(&signer).is_none_or(|&at| cx.now - at >= ASK_AGAIN);
-            if !pay(1 + checking * usize::from(must_ask)) {
+            let cost = usize::from(nth % per_message == 0) + asking * usize::from(must_ask);
+            if cost > 0 && !pay(cost) {
                 cx.count_drop(Dropped::Request);
                 break;
             }

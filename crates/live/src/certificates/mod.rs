@@ -396,7 +396,7 @@ impl Certificates {
         self.forwarders.values_mut().for_each(|forwarder| forwarder.tend(cx, at));
         self.forwarders.retain(|_, forwarder| now - forwarder.since < LIFETIME);
         self.budget.common.set_rate(COMMON.0 * cx.scale as f64);
-        let searches = self.searches.iter().map(|(&id, it)| (it.ask_at(), it.follower(now), id));
+        let searches = self.searches.iter().map(|(&id, it)| (it.place(), it.follower(now), id));
         for block in self.turns.begin_round(cx.scale, searches.collect()) {
             self.review(cx, block, at);
         }

@@ -9,7 +9,7 @@ use rand::seq::IteratorRandom;
 use super::forwarder::MAX_SIGNERS;
 use super::job::{Part, Work};
 use super::pool::{Pool, lane_of, owned, peers_at};
-use super::turns::Turns;
+use super::turns::{Place, Turns};
 use super::{Context, LEASE};
 use crate::cx::Cx;
 use crate::dispersal::{Asker, Request, counts, is_old, is_valid, receipt_of};
@@ -25,9 +25,12 @@ use crate::{
 const FOLLOWER_RETRY: Duration = Duration::from_secs(2);
 /// Collectors have so many attempts to themselves while links follow the block's lanes. Their shares cost far less to check.
 const COLLECTORS_ATTEMPTS: u32 = 3;
-/// An attempt asks one forwarder for each so many signers that are out of reach, within these bounds.
+/// An attempt asks one forwarder for each so many signers that are out of reach, within these bounds. The first
+/// may ask only one, which is enough in a small set.
 const SIGNERS_PER_FORWARDER: usize = 8;
 const FORWARDERS: (usize, usize) = (4, 32);
+/// So many attempts are usually enough. They keep a search going, or one that had queued for long would end half done.
+const USUAL_ATTEMPTS: u32 = COLLECTORS_ATTEMPTS + 1;
 /// Once a block's epoch has no links of its own, an attempt dials so many signers.
 const DIALS: usize = 8;
 
@@ -85,9 +88,9 @@ impl Search {
         self.asker.on_link_down(peer);
     }
 
-    /// When it is next due to ask.
-    pub fn ask_at(&self) -> Time {
-        self.asker.ask_at
+    /// Its place among one asker's searches. Those that have begun and may soon end go first, and then those that are due first.
+    pub fn place(&self) -> Place {
+        (!(1..USUAL_ATTEMPTS).contains(&self.asker.attempts), self.asker.ask_at)
     }
 
     /// A follower that waits for it, unless a client of this node does.
@@ -226,7 +229,8 @@ impl Search {
         let (header, peers) = (self.header, at.peers);
         if at.is_follower() {
             self.asker.ask_at = cx.now + FOLLOWER_RETRY;
-            self.asker.attempts += 1;
+            // Its upstreams make the attempts, so a repeat does not go before new wishes.
+            self.asker.attempts = USUAL_ATTEMPTS;
             for upstream in (0..at.config.upstreams.len() as u32).map(PeerId) {
                 cx.raise(Signal::Tell(
                     upstream,
@@ -234,6 +238,10 @@ impl Search {
                 ));
             }
             return;
+        }
+        if self.asker.attempts < USUAL_ATTEMPTS - 1 && self.follower(cx.now).is_some() {
+            self.ends_at = cx.now + LEASE;
+            self.wishes.values_mut().filter(|it| cx.now < **it).for_each(|it| *it = self.ends_at);
         }
         let signers = peers_at(&self.epoch, positions).map(|peer| peer.0).collect();
         let is_late = is_old(&header, peers) || self.asker.attempts > 0;
@@ -260,12 +268,12 @@ impl Search {
         let (links, members) = (&at.peers.links, &at.peers.members);
         let is_active = members.is_active(epoch.first_slot());
         let has_collectors = is_active && epoch.roster().can_aggregate();
-        if self.asker.attempts < if has_collectors { COLLECTORS_ATTEMPTS } else { 1 } {
-            return;
-        }
+        let first = if has_collectors { COLLECTORS_ATTEMPTS } else { 1 };
+        let Some(failures) = self.asker.attempts.checked_sub(first) else { return };
         let unsigned =
             IndexSet::from(0..epoch.roster().validators().len() as u32).difference(signed);
-        let proposer = epoch.find(&header.proposer);
+        // A certificate of receipts counts the proposer's stake without its receipt.
+        let proposer = epoch.find(&header.proposer).filter(|_| !epoch.roster().can_aggregate());
         let lacking = Vec::from_iter(peers_at(epoch, &unsigned).filter(|&it| {
             epoch.stake(it) > 0
                 && !links.is_live(it)
@@ -280,7 +288,8 @@ impl Search {
         };
         let positions = lacking.iter().filter_map(|&it| Some(epoch.position(it)? as u32));
         let request = Certify::WantSigners { header, positions: positions.collect() };
-        let count = (lacking.len() / SIGNERS_PER_FORWARDER).clamp(FORWARDERS.0, FORWARDERS.1);
+        let least = if failures == 0 { 1 } else { FORWARDERS.0 };
+        let count = (lacking.len() / SIGNERS_PER_FORWARDER).clamp(least, FORWARDERS.1);
         let candidates = links.live().filter(|it| has_address(it) && !links.is_congested(*it));
         for forwarder in candidates.choose_multiple(&mut cx.rng, count) {
             self.forwarded.insert(forwarder, 2 * MAX_SIGNERS);

@@ -13,6 +13,9 @@ use crate::{BlockId, PeerId, Time};
 /// long that is saved up. It is half of what the peer takes.
 const MESSAGES: (f64, Duration) = (100.0, Duration::from_millis(500));
 
+/// Whether a search goes after its asker's others, and when it is due.
+pub(super) type Place = (bool, Time);
+
 pub(super) struct Turns {
     budget: Bucket,
     /// True if some search waits for a turn. No other may then take one before the next round.
@@ -30,18 +33,18 @@ impl Turns {
         !self.has_queue
     }
 
-    /// Begins a round, and gives its order. Each search comes with the time at which it is due, and the follower that it is
-    /// for. Everybody's longest wait goes before anybody's second, so that many wishes gain nothing.
+    /// Begins a round, and gives its order. Each search comes with its place, and the follower that it is
+    /// for. Everybody's first goes before anybody's second, so that many wishes gain nothing.
     pub fn begin_round(
         &mut self,
         scale: usize,
-        mut searches: Vec<(Time, Option<PeerId>, BlockId)>,
+        mut searches: Vec<(Place, Option<PeerId>, BlockId)>,
     ) -> Vec<BlockId> {
         self.budget.set_rate(MESSAGES.0 * scale as f64);
         self.has_queue = false;
         searches.sort_unstable();
         let (mut counts, mut ranked) = (BTreeMap::new(), Vec::new());
-        for (due_at, follower, block) in searches {
+        for ((_, due_at), follower, block) in searches {
             let rank = *counts.entry(follower).and_modify(|count| *count += 1).or_insert(0);
             ranked.push((rank, follower.is_some(), due_at, block));
         }

@@ -126,10 +126,22 @@ fn find_at(
     let placed =
         || arrivals.iter().filter(|it| it.is_gathered() || upstream.is_asked_for(it.id.root));
     let old = placed().filter(|it| it.reason == Reason::Ordered).count();
-    // Live blocks that wait for their proposer's cap must not keep every client out.
-    let mut room = MAX_OLD.saturating_sub(placed().count()).max(1).saturating_sub(open);
-    let mut repair_room =
-        MAX_REPAIRS.saturating_sub(old + open).max(usize::from(old == 0 && room == 0));
+    // Live blocks must not keep every client out. One block at a time is enough, and more would push out earlier ones.
+    let has_client = placed().any(|it| {
+        it.reason == Reason::Ordered
+            && it.is_gaining(now)
+            && !it.is_gathered()
+            && lacking.get(&it.id.root).is_some_and(|it| it.priority != Priority::Repair)
+    });
+    let free = MAX_OLD.saturating_sub(placed().count());
+    let mut room = free.max(usize::from(!has_client)).saturating_sub(open);
+    // An old block takes a part of the link from live ones, so repair waits while those are queued.
+    let is_behind = now - upstream.served_at() < ANSWER_TIME
+        && placed().any(|it| it.reason == Reason::Live && now - it.began_at > LATE);
+    let mut repair_room = match is_behind {
+        true => 0,
+        false => MAX_REPAIRS.saturating_sub(old + open).max(usize::from(old == 0 && room == 0)),
+    };
     for (is_repair, .., root) in due {
         let Questions { asked, budget } = &mut upstream.questions;
         if budget.free_at() > now {

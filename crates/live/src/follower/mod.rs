@@ -72,6 +72,10 @@ struct Arrival {
 }
 
 impl Arrival {
+    fn is_gaining(&self, now: Time) -> bool {
+        self.held.count() > 0 && now - self.gained_at < STALLED
+    }
+
     fn is_gathered(&self) -> bool {
         self.held.count() >= self.held.layout().k()
     }
@@ -122,7 +126,7 @@ impl Follower {
 
     /// True if this root gains nothing because other blocks are using the links.
     pub fn is_held_up(&self, now: Time, root: Root) -> bool {
-        let gains = |it: &Arrival| it.held.count() > 0 && now - it.gained_at < STALLED;
+        let gains = |it: &Arrival| it.is_gaining(now);
         self.arrivals.iter().any(gains) && !self.arrival(root).is_some_and(gains)
     }
 

@@ -58,7 +58,11 @@ fn validators_that_forge_their_shares_or_are_down_only_cost_time() {
 }
 
 /// So many validators, of which those that pass the test have no address.
-fn behind_nat(size: usize, is_hidden: impl Fn(usize) -> bool, has_bls_keys: bool) -> Roster {
+pub(super) fn behind_nat(
+    size: usize,
+    is_hidden: impl Fn(usize) -> bool,
+    has_bls_keys: bool,
+) -> Roster {
     let mut list = validators(0..size as u32);
     (0..size).filter(|&it| is_hidden(it)).for_each(|it| list[it].address = None);
     let keys =

@@ -58,3 +58,46 @@ fn every_fresh_block_of_a_fast_chain_is_certified_for_a_follower() {
         node.seen = Default::default();
     }
 }
+
+#[test]
+fn a_search_that_has_begun_gets_its_next_attempts_however_many_others_wait() {
+    let mut node = Scripted::ready(4, SLOT);
+    let headers = Vec::from_iter((0..600).map(|bytes| header_by(PROPOSER, 1, bytes, 0)));
+    for (step, some) in headers.chunks(6).enumerate() {
+        if step == 60 {
+            node.seen = Default::default();
+        }
+        wish(&mut node, 0, some);
+        node.run(ms(100));
+    }
+    let asked = sorted(asked(&node));
+    let repeated = asked.chunk_by(|a, b| a == b).filter(|it| it.len() > 1).count();
+    assert!(repeated >= 10, "{repeated}");
+}
+
+/// The signers that a node names in its first so many attempts, if it is linked only to five of eight.
+fn named(has_bls_keys: bool, attempts: usize) -> Vec<crate::IndexSet> {
+    let roster = super::certifying::behind_nat(8, |it| !(2..7).contains(&it), has_bls_keys);
+    let schedule = std::sync::Arc::new(crate::Listed(vec![PROPOSER.index()]));
+    let epoch = crate::Epoch::first(0, roster, [0; 32], schedule);
+    let mut node = Scripted::with(config(ME), epoch.into(), SLOT);
+    (2..7).for_each(|peer| node.connect(PeerId(peer)));
+    node.run(ms(2000));
+    for _ in 0..attempts {
+        node.handle(Input::WantCertificate(header(SLOT - 9).into(), Threshold::TwoThirds));
+        node.run(ms(700));
+    }
+    let messages = Vec::from_iter((2..7).flat_map(|peer| node.seen.messages(PeerId(peer))));
+    let requests = pick!(messages, Message::Certify(it) => (**it).clone());
+    pick!(requests, Certify::WantSigners { positions, .. } => positions.clone())
+}
+
+#[test]
+fn forwarders_are_asked_for_the_proposers_share_too() {
+    assert!(named(true, 5)[0].contains(PROPOSER.0));
+}
+
+#[test]
+fn one_forwarder_is_tried_first_for_a_few_receipts() {
+    assert_eq!(named(false, 2), [set(7..8)]);
+}

@@ -37,3 +37,29 @@ fn a_thousand_wishes_for_certificates_are_all_passed_on_and_close_no_link() {
     let wishes = pick!(rig.heard, (0, Message::Certify(it)) => Certify::block(it));
     assert!(headers.iter().all(|header| wishes.contains(&header.id())));
 }
+
+#[test]
+fn an_upstream_that_is_behind_with_live_blocks_gets_no_repair_and_one_clients_block_at_a_time() {
+    let (mut rig, first) = (Rig::new(), Sample::new(SLOT - 20, 256));
+    rig.request(first.header, ms(60_000));
+    rig.announce(0, ALIAS, first.header);
+    for slot in SLOT..SLOT + 8 {
+        rig.handle(News::Slot(slot));
+        rig.announce(0, slot as Alias, header(slot));
+    }
+    let [second, repaired] = [SLOT - 19, SLOT - 18].map(header);
+    for index in 0..50 {
+        if index == 25 {
+            rig.request(second, ms(60_000));
+            rig.handle(News::Restored { header: repaired.into(), chunks: set(0..0) });
+        }
+        rig.give_chunks(0, &first, index..index + 1);
+        rig.run(ms(100));
+    }
+    let are_asked_for = |rig: &Rig| {
+        [second, repaired].map(|it| rig.heard.contains(&(0, Message::WatchRoot(it.id().root))))
+    };
+    assert_eq!(are_asked_for(&rig), [false; 2]);
+    rig.run(2 * STALLED);
+    assert_eq!(are_asked_for(&rig), [true; 2], "the link is idle now");
+}
