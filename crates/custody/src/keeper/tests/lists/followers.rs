@@ -306,6 +306,7 @@ fn a_follower_does_not_wait_twice_for_a_dead_proposer() {
     assert_eq!(hear_proposer(&mut tree, node, root), (false, false));
     tree.run(10);
     let began_at = tree.net.now;
+    tree.input(node, Input::AskProposer(1, tree.net.config(0).key.public()));
     assert_eq!(hear_proposer(&mut tree, node, root), (false, false));
     assert!(tree.net.now - began_at < Duration::from_millis(500));
 }
