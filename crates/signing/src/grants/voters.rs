@@ -108,7 +108,7 @@ impl Voters {
     pub fn can_revoke(&self, is_among: impl Fn(PeerId) -> bool) -> bool {
         let own = self.owner.map_or(0, |it| u128::from(self.epoch.stake(it)));
         let has_margin = 3 * (own + self.weight(&is_among)) > 2 * (own + self.weight(|_| true));
-        (has_margin || self.are_sampled) && self.leaves_no_quorum(is_among)
+        (has_margin || self.are_sampled) && self.is_majority(is_among)
     }
 }
 

@@ -342,7 +342,7 @@ fn a_spare_waits_for_no_lease_of_a_process_whose_socket_another_has_taken() {
 }
 
 /// Node 0 has the grants of all validators with addresses, in a set that has been changed so.
-fn running_with(size: usize, public: usize, change: fn(&mut [Validator])) -> Net {
+pub fn running_with(size: usize, public: usize, change: fn(&mut [Validator])) -> Net {
     let mut net = Net::with(size, public, true);
     let mut validators = net.epoch.roster().validators().to_vec();
     change(&mut validators);

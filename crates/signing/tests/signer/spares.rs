@@ -104,3 +104,23 @@ fn known_issue_s18_two_spares_do_not_take_over_in_a_long_partition() {
 fn a_spare_that_restarts_gets_no_grant_from_another_that_has_yet_to_take_over() {
     assert!(!two_spares_take_over(false, 1, 12.0), "both active processes may be with the fourth");
 }
+
+#[test]
+fn a_rich_spare_takes_over_beside_peers_that_restart_and_need_its_grant() {
+    let mut net = super::grants::running_with(4, 4, |all| all[0].stake = 3);
+    let mut spare = net.process(0);
+    twins::introduce(&mut net.nodes[0], &mut spare, net.now);
+    net.run(2.0);
+    net.wipe(0);
+    net.nodes[0] = spare;
+    net.run(12.0);
+    (2..4).for_each(|index| net.restart(index));
+    net.link(2, [0, 3]);
+    net.run(2.0);
+    net.link(3, [0]);
+    for slot in 11..25 {
+        net.begin(slot);
+        net.run(1.0);
+    }
+    assert_eq!([0, 2, 3].map(|index| net.nodes[index].is_ready(net.now)), [true; 3]);
+}
