@@ -32,7 +32,7 @@ S5 does so by design. Among 1,000, each proposer would also dial 64 voters under
 | a new disk on the same host, after a crash | those slots, until every validator has answered. Above 128, for good |
 | two validators that fail over at once | 45 s, if they need each other |
 
-A chain that waits for each block with no timeout halts if such a slot is its current one.
+A chain that waits for each block with no timeout halts if such a slot is its current one. The simulator models neither the reboot nor the time of those syncs.
 
 The crate grew by about 1,300 lines. The election, the heartbeat and the votes stay, since without them every takeover would take 22 s. The inquiry stays for copies of a running node's disk.
 
