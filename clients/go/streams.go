@@ -64,7 +64,8 @@ func (c *Client) Stream(ctx context.Context, slot uint64, block io.Reader, wait 
 		once.Do(func() {
 			go func() {
 				defer close(copied)
-				_, err := io.Copy(feed, block)
+				// A WriteTo would move the block's offset after a write has failed.
+				_, err := io.Copy(feed, struct{ io.Reader }{block})
 				feed.CloseWithError(err)
 			}()
 		})

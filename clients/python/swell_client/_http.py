@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
+from io import BufferedReader
 from itertools import chain
 from typing import TypeVar
 from urllib.parse import urlsplit
@@ -102,8 +103,18 @@ def send_part(sock: socket.socket, response: HTTPResponse, part: bytes) -> bool:
 
 def parts_of(source: Iterable[bytes]) -> Iterator[bytes]:
     """Reads a file or pipe as its bytes come. Iterating over one would give its lines."""
-    read = getattr(source, "read1", getattr(source, "read", None))
-    return iter(source) if read is None else iter(lambda: read(1 << 16), b"")
+    read = getattr(source, "read", None)
+    if not callable(read):
+        return iter(source)
+
+    def next_part() -> bytes:
+        waiting = source.read1(1 << 16) if isinstance(source, BufferedReader) else b""
+        part: bytes | None = waiting or read(1 << 16)
+        if part is None:
+            raise ValueError("the source does not wait for its bytes; make it blocking")
+        return part
+
+    return iter(next_part, b"")
 
 
 def send_parts(sock: socket.socket, parts: Iterator[bytes]) -> HTTPResponse:

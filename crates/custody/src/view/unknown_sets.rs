@@ -87,6 +87,7 @@ impl UnknownSets {
                 self.words.entry(*peer).and_modify(|word| word.is_outdated = true);
                 tell(cx, *peer, &self.own);
                 self.tell_missed(cx, *peer);
+                self.tell_lacked_past(cx, *peer);
             }
             Report::Message(peer, message) if !is_follower(*peer) => match &**message {
                 Control::Lookup { message: Lookup::PastSets { first_slots } } => {
@@ -170,14 +171,22 @@ impl UnknownSets {
         }
     }
 
+    /// Without these, a peer would take this node's past sets for all that there are.
+    fn tell_lacked_past(&self, cx: &mut Cx, peer: PeerId) {
+        tell(cx, peer, self.lacked_past.as_slice().as_flattened());
+    }
+
     fn review(&mut self, cx: &mut Cx) {
-        let before = self.missed;
+        let (before, past_before) = (self.missed, self.lacked_past);
         let current = cx.members.current_epoch().first_slot();
         self.missed = self.honest_span(cx, |word| word.lacked.range(..current));
         let is_outrun = |it: &&Slot| !cx.members.has_epoch(**it) && !is_lacked(cx.members, **it);
         self.lacked_past = self.honest_span(cx, |word| word.past.iter().filter(is_outrun));
         for link in cx.links.all.iter().filter(|_| self.missed != before) {
             self.tell_missed(cx, link.peer);
+        }
+        for link in cx.links.all.iter().filter(|_| self.lacked_past != past_before) {
+            self.tell_lacked_past(cx, link.peer);
         }
         self.shared_from = self.honest_min(cx, |word| {
             word.past.iter().rev().take_while(|&&it| cx.members.has_epoch(it)).last().copied()

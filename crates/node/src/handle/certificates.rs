@@ -194,6 +194,7 @@ fn epoch_of(driver: &Driver, slot: Slot) -> Result<Arc<Epoch>, Error> {
     let members = driver.swarm().live().members();
     match epoch {
         _ if members.is_in_unknown_set(slot) => Err(Error::CatchingUp),
+        _ if members.is_in_lacked_past(slot) => Err(Error::NoValidatorSet(slot)),
         _ if driver.lacks_set(slot) => Err(Error::Unreadable),
         None => Err(Error::NoValidatorSet(slot)),
         Some(epoch) if members.schedule_of(slot).is_some() && members.may_certify(&epoch, slot) => {
@@ -221,6 +222,9 @@ fn seek(
 ) -> Result<oneshot::Receiver<AnyCertificate>, Error> {
     let latest = driver.header(root);
     let named = place.and_then(|(slot, proposer)| driver.swarm().header_in(slot, root, proposer));
+    if let Some((slot, _)) = place.filter(|_| named.is_none()) {
+        driver.knows_headers(slot)?;
+    }
     let header = if named.is_some() { named } else { latest?.filter(|_| place.is_none()) };
     let header = header.ok_or(Error::NoHeader)?;
     let (block, epoch) = (header.id(), epoch_of(driver, header.slot)?);

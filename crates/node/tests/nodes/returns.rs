@@ -58,6 +58,8 @@ async fn a_wiped_node_judges_no_header_by_an_older_set_than_one_that_the_chain_h
     assert_eq!(header_of(&node, header.id().root).await, Some(header));
     let verdict = node.verify_certificate(certificate).await;
     assert!(matches!(verdict, Err(Error::NoValidatorSet(10))), "{verdict:?}");
+    let made = node.certificate_of(header.id(), Threshold::OneThird, Default::default()).await;
+    assert!(matches!(made, Err(Error::NoValidatorSet(10))), "{made:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -55,7 +55,7 @@ impl Membership {
     }
 
     /// The same for the sets of slots that are no longer retained. A chain need not give those again.
-    pub(super) fn is_in_lacked_past(&self, slot: Slot) -> bool {
+    pub fn is_in_lacked_past(&self, slot: Slot) -> bool {
         self.standing.lacked_past.is_some_and(|sets| self.may_be_in(sets, slot))
     }
 
@@ -66,7 +66,10 @@ impl Membership {
     /// True if a block of `slot` may be certified by the stakes of `epoch`, which is this node's set for it.
     /// Each signer names its own set, so it is enough that nothing is known against this one.
     pub fn may_certify(&self, epoch: &Epoch, slot: Slot) -> bool {
-        self.trusts_stakes(epoch) && self.has_set(slot) && !self.is_in_unknown_set(slot)
+        self.trusts_stakes(epoch)
+            && self.has_set(slot)
+            && !self.is_in_unknown_set(slot)
+            && !self.is_in_lacked_past(slot)
     }
 
     /// The validator set of `slot`, if peers have named it, or its last slot leaves room for no other.

@@ -50,7 +50,7 @@ impl Driver {
         let missed = self.swarm().live().members().first_unknown_set().map(|first| {
             format!(
                 "this node lacks its peers' validator set of slot {first}, so it calls no block \
-                 missing; give it the sets of all retained slots"
+                 missing; give it the sets of all retained slots, at a restart if they precede its first"
             )
         });
         self.sets.fault(&self.addresses, self.swarm().slot(), self.is_slot_a_guess()).or(missed)
@@ -150,6 +150,7 @@ impl Driver {
                     || self.sets.ended_before(&self.addresses, slot).is_some()
                     || self.has_gap_from(slot)
                     || self.missed_sets().is_some_and(|[_, last]| slot <= last)
+                    || self.swarm().live().members().is_in_lacked_past(slot)
                     || self.was_over_at_start(slot);
                 self.sets.check_order(slot, may_be_left_out)?;
                 self.sets.check_overlap(&self.addresses, &set)?;
