@@ -123,9 +123,7 @@ class Drainer(Operator):
         nodes, statuses, found = list(self.nodes), set(), 0
         for index in range(2 * k):
             for place, node in enumerate(nodes):
-                # A paused node would hold the census up.
-                is_away = self.chains[node.number].is_faulted
-                status = 0 if is_away else (await node.call("GET", f"{path}/{index}"))[0]
+                status, _ = await node.call("GET", f"{path}/{index}")
                 statuses.add(status)
                 if status == 200:
                     nodes.insert(0, nodes.pop(place))

@@ -25,6 +25,8 @@ class Drain:
 class Handover(Model):
     def __init__(self) -> None:
         super().__init__()
+        # By the time at which each drain was asked for.
+        self.last_safe_at: dict[float, float] = {}
         self.drains: dict[int, Drain] = {}
         # The debts of drained nodes, by block, with when the drain began. The others owe these.
         self.handed: dict[str, list[tuple[float, Debt]]] = collections.defaultdict(list)
@@ -137,6 +139,7 @@ class Handover(Model):
         elif record["safe_to_wipe"]:
             self.counts["judged drains"] += 1
             self.safe_to_wipe.add(number)
+            self.last_safe_at[self.drains[number].asked_at] = self.now
             for block in node.debts:
                 since = self.drains[number].asked_at
                 self.handed[block] += [(since, it) for it in self.synced_debts(number, block)]

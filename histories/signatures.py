@@ -24,11 +24,15 @@ class Checker(Handover):
         self.witnesses: dict[tuple[int, int], set[int]] = collections.defaultdict(set)
         self.twin_until: dict[int, float] = {}
         self.twin_since: dict[int, float] = {}
+        # When each twin ended, by its validator and its start.
+        self.twin_spans: dict[tuple[int, float], float] = {}
         # The turns that were first signed by a cut-off process that need not know of its twin.
         self.signed_alone: set[tuple[int, int]] = set()
         # When a partition last parted each validator from its twin, and when that ended.
         self.splits: dict[int, tuple[float, float]] = {}
         self.first_signed_at: dict[tuple[int, int], float] = {}
+        # Whether the twin was the first to sign.
+        self.is_twins: dict[tuple[int, int], bool] = {}
         # The turns whose second signature has been judged.
         self.signed_twice: set[tuple[int, int]] = set()
         self.equivocations: list[Record] = []
@@ -40,9 +44,13 @@ class Checker(Handover):
 
     def on_twin_starts(self, record: Record, _: Node) -> None:
         self.twin_since[record["node"]], self.twin_until[record["node"]] = record["t"], math.inf
+        self.twin_spans[record["node"], record["t"]] = math.inf
 
     def on_twin_ends(self, record: Record, _: Node) -> None:
         self.twin_until[record["node"]] = record["t"]
+        for twin, ended in self.twin_spans.items():
+            if twin[0] == record["node"]:
+                self.twin_spans[twin] = min(ended, record["t"])
         for witnesses in self.witnesses.values():
             witnesses.discard(TWIN + record["node"])
 
@@ -58,7 +66,9 @@ class Checker(Handover):
 
     def disks_lost_since(self, time: float) -> set[int]:
         # A twin may confirm a handover, and its disk is then thrown away without a drain.
-        twinned = {number for number in self.twin_until if self.had_twin(number, time)}
+        until = self.last_safe_at.get(time, self.now)
+        spans = self.twin_spans.items()
+        twinned = {number for (number, began), ended in spans if began <= until and time <= ended}
         return super().disks_lost_since(time) | twinned
 
     def on_split(self, record: Record, _: Node) -> None:
@@ -86,6 +96,7 @@ class Checker(Handover):
         roots, witnesses = self.signatures[turn], self.witnesses[turn]
         process = record["node"] + TWIN * record.get("is_twin", False)
         self.first_signed_at.setdefault(turn, record.get("t0") or record.get("since") or self.now)
+        self.is_twins.setdefault(turn, record.get("is_twin", False))
         if not roots and self.is_alone_unawares(signer):
             self.signed_alone.add(turn)
         if roots and record["root"] not in roots:
@@ -102,7 +113,10 @@ class Checker(Handover):
         first_at = self.first_signed_at.get(turn, self.now)
         first_at = min(first_at, node.signed.get(record["slot"], (None, first_at))[1])
         had_twin, has_lost_disk = self.had_twin(signer, first_at), node.disk_since > first_at
-        if (had_twin or has_lost_disk) and validators["members"] == [signer]:
+        is_twin = record.get("is_twin", False)
+        is_other_process = had_twin and self.is_twins.get(turn, is_twin) != is_twin
+        is_unseen = all(self.is_follower(it % TWIN) for it in self.witnesses[turn])
+        if (is_other_process or (has_lost_disk and is_unseen)) and validators["members"] == [signer]:
             # Such a key signs with no peer, so nothing outside the first disk knows of it.
             self.counts["second signatures of a set's only validator"] += 1
         elif had_twin and turn in self.signed_alone:

@@ -8,6 +8,6 @@
 
 **The fix.** The budget grows with the chain's rate. The two lists that are furthest ahead need no turn.
 
-**Tests.** `the_budget_of_clients_grows_…` and `the_end_of_a_list_is_reached_…`. CI does not run `proposers/restarts.toml`, which takes four minutes.
+**Tests.** `the_budget_of_clients_grows_…` and `the_end_of_a_list_is_reached_…`. CI does not run `tests/bugs/stress/restarts_among_uneven_proposers.toml`, which takes four minutes.
 
 **What it cost.** Up to six lists are read at once while they bring news, where four were.
