@@ -116,7 +116,8 @@ class Checker(Handover):
         is_twin = record.get("is_twin", False)
         is_other_process = had_twin and self.is_twins.get(turn, is_twin) != is_twin
         is_unseen = all(self.is_follower(it % TWIN) for it in self.witnesses[turn])
-        if (is_other_process or (has_lost_disk and is_unseen)) and validators["members"] == [signer]:
+        is_sole = validators["members"] == [signer]
+        if is_sole and (is_other_process or (has_lost_disk and is_unseen)):
             # Such a key signs with no peer, so nothing outside the first disk knows of it.
             self.counts["second signatures of a set's only validator"] += 1
         elif had_twin and turn in self.signed_alone:
