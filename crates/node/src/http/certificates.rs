@@ -184,7 +184,10 @@ fn outline(bytes: Bytes, format: Format) -> Result<(Header, usize), Failure> {
 
 fn parse(bytes: Bytes, format: Format) -> Result<AnyCertificate, Failure> {
     match format {
-        Format::Json => from_json(&bytes),
+        // `AnyCertificate` would first build a tree of the whole body, at seventy times its size.
+        Format::Json => from_json(&bytes)
+            .map(AnyCertificate::Receipts)
+            .or_else(|error| from_json(&bytes).map(AnyCertificate::Aggregate).or(Err(error))),
         Format::Binary => AnyCertificate::from_bytes(&bytes).map_err(Failure::bad_request),
     }
 }

@@ -53,7 +53,8 @@ pub(crate) struct Grantor {
     authority: Authority,
     /// When the last claim came that has been refused for want of authority.
     pub doubted_since: Option<Time>,
-    refusing_since: Option<Time>,
+    /// The first and the last refusal of a run.
+    refusals: Option<[Time; 2]>,
     grants: BTreeMap<PublicKey, Grant>,
     /// When each key's holder last had a link here.
     left_at: BTreeMap<PublicKey, Time>,
@@ -86,7 +87,7 @@ impl Grantor {
 
     pub fn set_authority(&mut self, authority: Authority) {
         self.authority = authority;
-        self.refusing_since.take_if(|_| authority > Authority::InDoubt);
+        self.refusals.take_if(|_| authority > Authority::InDoubt);
     }
 
     pub fn on_news(&mut self, news: &GrantNews) {
@@ -193,9 +194,11 @@ impl Grantor {
             false if claim.needs_votes || claim.had_twin => Authority::AsOf(Time::ZERO),
             false => Authority::InDoubt,
         };
-        if self.authority < needed
-            && cx.now - *self.refusing_since.get_or_insert(cx.now) < DOUBT_PATIENCE
-        {
+        let is_patient = self.refusals.is_none_or(|[first, last]| last - first < DOUBT_PATIENCE);
+        if self.authority < needed && is_patient {
+            // An earlier partition's refusals do not count towards this one's.
+            let run = self.refusals.filter(|&[_, last]| cx.now - last < REVOCATION);
+            self.refusals = Some([run.map_or(cx.now, |[first, _]| first), cx.now]);
             self.doubted_since = self.doubted_since.max(Some(*since));
             let is_spare = self.authority == Authority::Spare;
             return Some(if is_spare { Terms::Spare } else { Terms::InDoubt });
