@@ -12,6 +12,7 @@
 //! the proposer's messages wait in the same queue as the others' chunks, which a [`Sounding`] finds out. Bursts are
 //! shorter on a slow link in a large roster, and one that was lost is not taken for one that was refused.
 //! Loss can spoil so few. So a node that has known its link to be far faster has the usual bursts, and if those fail it spares no more.
+//! Any other node does not count its first lost burst, once the sounding shows that the queue did not drop it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -81,6 +82,8 @@ pub(super) struct Bypass {
     /// The chunks of all bursts so far, and whether they leave room for no other.
     risked: u32,
     is_spent: bool,
+    /// What the first lost burst counts for in `risked`.
+    first_lost: Option<u32>,
     remind_at: Time,
     sounding: Sounding,
     draw: Option<Draw>,
@@ -127,6 +130,7 @@ impl Bypass {
             drawn: 0,
             risked: 0,
             is_spent: false,
+            first_lost: None,
             remind_at: now,
             sounding: Sounding::new(now),
             draw: None,
@@ -264,10 +268,16 @@ impl Fetcher {
         } else {
             (usual, layout.k() / BURSTS_PART + usual)
         };
+        // A policer has no queue, and a queue that drops most of a burst delays the proposer's other packets too.
+        // So if those pass the others' queue, the burst met an outage, which says nothing about the link's rate.
+        if let Some(lost) = bypass.first_lost.as_mut().filter(|_| bypass.sounding.passes_queue()) {
+            bypass.risked -= std::mem::take(lost);
+        }
         bypass.is_spent = bypass.risked + burst > most;
         let may_burst = bypass.draw.is_none() && !bypass.is_spent;
         let spared = self.sparing.spared();
-        if let Some(proposer) = spared.filter(|_| may_burst) {
+        let may_excuse = bypass.draw.is_none() && bypass.first_lost.is_some_and(|it| it > 0);
+        if let Some(proposer) = spared.filter(|_| may_burst || may_excuse) {
             bypass.sounding.tend(cx, self.label.id(), proposer, &peers.capacity);
         }
         let mut is_needed = true;
@@ -321,6 +331,7 @@ impl Fetcher {
         let is_of_use = is_of_use && !is_lost;
         if is_lost {
             bypass.risked += burst;
+            bypass.first_lost.get_or_insert(burst + draw.burst.unwrap_or(0));
         } else if !is_needed && draw.is_slow && draw.began_at.is_none() {
             // Or liars could use up the bursts, by a spurt whenever one waits for the proposer.
             bypass.risked -= draw.burst.unwrap_or(0);

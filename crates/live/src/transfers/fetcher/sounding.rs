@@ -46,6 +46,11 @@ impl Sounding {
         self.longest.0 > LEAST_QUEUE && self.lead < LEAD
     }
 
+    /// Whether there is a queue, and the proposer's packets pass it.
+    pub fn passes_queue(&self) -> bool {
+        self.longest.0 > LEAST_QUEUE && !self.may_share_queue()
+    }
+
     /// Counts the proposer's latest packet, and asks for another if that is due.
     pub fn tend(&mut self, cx: &mut Cx, block: BlockId, proposer: PeerId, capacity: &Capacity) {
         let kept = MEMORY_S / (MEMORY_S + (cx.now - self.longest.1).as_secs_f64());
