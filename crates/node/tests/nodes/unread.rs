@@ -417,6 +417,8 @@ async fn a_node_with_early_sets_and_no_record_signs_once_its_disk_answers() {
     let refusals = [("list", ""), ("read", "guard"), ("sync", "guard"), ("write", "slots")];
     for refused in refusals {
         let cluster = with_three_sets().await;
+        // A new disk may have noted there that it is new.
+        std::fs::remove_file(cluster.data_dir(0).join("slots")).ok();
         assert!(!cluster.data_dir(0).join("slots").exists());
         start(&cluster, Some(refused)).0.shutdown().await;
         let (node, refusal) = start(&cluster, Some(refused));

@@ -131,8 +131,9 @@ impl Grants {
     /// validator's word is enough if that process `had_twin`.
     pub fn follow_twin(&self, had_twin: bool, members: &Membership) -> bool {
         let contested = || self.held.iter().filter(|(_, it)| it.rival != Rival::None);
-        let elsewhere =
-            contested().filter(|(_, it)| taken::covers(it.taken, members.slot(), true, members));
+        let elsewhere = contested().filter(|(_, it)| {
+            it.rival != Rival::Replaced && taken::covers(it.taken, members.slot(), true, members)
+        });
         (had_twin && contested().next().is_some())
             || quorum::Weight::of(members.current_epoch(), elsewhere.map(|it| *it.0))
                 .includes_honest()
