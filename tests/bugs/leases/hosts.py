@@ -6,6 +6,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "grants"))
 
 from leases import (
+    PORT,
     Network,
     block,
     both_sign,
@@ -23,6 +24,7 @@ from leases import (
 )
 
 __all__ = [
+    "PORT",
     "Network",
     "block",
     "both_sign",
