@@ -22,9 +22,11 @@ from leases import (
     start_spare,
     until,
 )
+from nodes import SWELL
 
 __all__ = [
     "PORT",
+    "SWELL",
     "Network",
     "block",
     "both_sign",
