@@ -5,7 +5,8 @@ The four and the key are two thirds by number, so they could be a quorum for the
 new one never signs while they are away, though the old one has given the key back. After a clean
 stop any successor is promised no wait, and blocks are promised with 30% of the stake offline.
 
-With --spare the successor is a hot spare. With --control three of the four are down."""
+With --spare the successor is a hot spare. With --back the new host is stopped cleanly after 10 s,
+and the old one starts again, but signs nothing either. With --control three of the four are down."""
 
 import signal
 import sys
@@ -28,6 +29,11 @@ def trial(has_trigger):
         net.kill(0, signal.SIGTERM)
         if not is_hot:
             net.start(new)
+        if "--back" in sys.argv:
+            time.sleep(10)
+            net.kill(new, signal.SIGTERM)
+            net.start(0)
+            return signs_soon(net, 0, 70)
         return signs_soon(net, new, 70)
 
 
