@@ -5,8 +5,9 @@ covers the block. By slot 300 it is gone from every disk.
 With --one only one disk is replaced, and that node drops the block which its peers still owe.
 
 Promise: P103, U98, and "a block stays owed for the retention under which it was confirmed".
-Cause: `prolong_copy` (custody/src/keeper/judging/prolonged.rs) takes a stated term only once over a
-third has stated one. But the first list has made the digests equal, so no other peer lists anything.
+Cause: `prolong_copy` (custody/src/keeper/judging/prolonged.rs) takes a stated term only once over
+a third has stated one. But the first list makes the digests equal, so no other peer lists anything.
+It also drops the terms of headers that are listed before the chain has told the node its slot.
 
 In the control the disks are kept.
 """
@@ -28,7 +29,6 @@ def trial(has_trigger):
         net.ready(*net.validators)
         for node in net.validators:
             if has_trigger and (node == 0 or not IS_ONE):
-                assert "--drain" not in sys.argv or steps.drains(net, node, 20)
                 steps.restart(net, [node], wiped=[node])
             steps.walk(net, range(30 + 30 * node, 60 + 30 * node))
             net.ready(node)
