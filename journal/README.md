@@ -43,6 +43,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 
 - [One view, one search, one rule for answers](view-and-search.md).
 - [Model checking](model-checking.md) of custody and signing, and what it found.
+- [Losses that remain](losses-that-remain.md), [answers that remain wrong](answers-that-remain-wrong.md), [catching up under load](catching-up-under-load.md), and [judging every answer](judging-every-answer.md).
 - [What a node knows](what-a-node-knows.md), and [one expiry, and accepted headers](one-expiry-and-accepted-headers.md).
 - [A drain's debts](a-drains-debts.md).
 - [Knowing a validator set](knowing-a-validator-set.md).

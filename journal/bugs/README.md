@@ -669,11 +669,18 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 
 ## Found at `2e02cc78`, and since
 
+- [N-late1: a fetch that waits for its turn is taken to be starved](bug-N-late1-a-fetch-that-waits-for-its-turn-is-taken-to-be-starved.md)
 - [N-links1: the search for a dead proposer's block holds links that have no use](bug-N-links1-a-dead-proposers-block-holds-links.md)
 - [N-narrow1: a flood of requests keeps finished blocks in memory](bug-N-narrow1-a-flood-keeps-finished-blocks-in-memory.md)
+- [N-late2: a restarted node finds ten blocks a second](bug-N-late2-a-restarted-node-finds-ten-blocks-a-second.md)
 - [N-narrow2: a proposer is silent after a loss](bug-N-narrow2-a-proposer-is-silent-after-a-loss.md)
+- [N-late3: the checker charges a proposer for a long refill](bug-N-late3-the-checker-charges-a-proposer-for-a-long-refill.md)
 - [N-narrow3: a backlog hides mute providers](bug-N-narrow3-a-backlog-hides-mute-providers.md)
+- [N-late4: forwarders never ask the proposer for its share](bug-N-late4-forwarders-never-ask-the-proposer-for-its-share.md)
 - [N-narrow4: a returning node holds up the next block](bug-N-narrow4-a-returning-node-holds-up-the-next-block.md)
+- [N-late5: a follower's repairs push out its live blocks](bug-N-late5-a-followers-repairs-push-out-its-live-blocks.md)
+- [N-late6: behind NAT certificates of receipts fall behind the chain](bug-N-late6-behind-nat-certificates-of-receipts-fall-behind-the-chain.md)
+- [N-late7: a follower's many wishes end all its certificates](bug-N-late7-a-followers-many-wishes-end-all-its-certificates.md)
 - [L24: a replay that read its blocks had a supplied block deleted early](bug-L24-a-replay-dates-a-pin-anew.md)
 - [L25: the upgrade dropped a pin's slot](bug-L25-the-upgrade-drops-a-pins-slot.md)
 - [L26: a supply's wait for its sync came off its retention](bug-L26-a-slow-sync-counts-as-age.md)
@@ -703,6 +710,16 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [L50: a drain gave up a supply from before the retention was lowered](bug-L50-a-drain-forgets-a-longer-retention.md)
 - [L51: a drain counts confirmers whose disks have died](bug-L51-a-drain-counts-confirmers-whose-disks-have-died.md)
 - [L52: replaced disks lose a block of a named proposer](bug-L52-replaced-disks-lose-a-block-of-a-named-proposer.md)
+- [L53: a node with two thirds of the stake was ready with an unrecorded supply](bug-L53-a-rich-node-is-ready-with-an-unrecorded-supply.md)
+- [L55: peers confirmed a drain for more slots than they kept the block](bug-L55-peers-confirm-more-slots-than-they-keep.md)
+- [L56: a new disk forgot a supply from before the retention was lowered](bug-L56-a-new-disk-forgets-an-earlier-supply.md)
+- [L57: a drain gave up a supply that was promised for ten minutes](bug-L57-a-drain-gives-up-ten-minutes.md)
+- [L58: a lowered retention ended the service of certified blocks](bug-L58-a-lower-retention-ends-service.md)
+- [L59: a node on a slow new disk was ready without its supplies](bug-L59-a-slow-new-disk-is-ready-early.md)
+- [L60: a drain forgot its debts at its peers' false slot](bug-L60-a-drain-forgets-at-a-false-slot.md)
+- [L61: replaced disks lost the blocks of a longer retention](bug-L61-new-disks-lose-earlier-blocks.md)
+- [L62: a disk that was lost as the retention was lowered forgot its supply](bug-L62-a-disk-lost-at-the-lowering.md)
+- [L63: disks that are replaced soon after a lowered retention lose its blocks (open)](bug-L63-disks-that-are-replaced-soon-after-a-lowered-retention-lose-its-blocks.md)
 - [K1: a wiped node was ready before it had read its peers' lists](bug-K1-ready-by-a-timeout.md)
 - [K2: a wiped node of a large set was ready with no custody](bug-K2-ready-with-no-custody-in-a-large-set.md)
 - [K3: keepers acknowledge a pin that they have not written, and deny one that they cannot read](bug-K3-keepers-acknowledge-unwritten-pins.md)
@@ -713,6 +730,13 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [K8: a node that restarts beside its spare serves nothing that it has confirmed](bug-K8-a-standby-serves-nothing.md)
 - [K9: a spare confirmed a supply that nobody could fetch](bug-K9-a-spare-confirms-a-supply.md)
 - [K10: a wiped node that got its set late was ready without its custody](bug-K10-a-late-set-after-a-wipe.md)
+- [K11: supplies on a standby were called missing](bug-K11-a-standbys-supplies-are-missing.md)
+- [K12: a certified block on a standby was called abandoned](bug-K12-a-standbys-block-is-abandoned.md)
+- [K13: a wiped leaver forgets a repeated block](bug-K13-a-wiped-leaver-forgets-a-repeated-block.md)
+- [K14: a validator confirmed a supply after its set's last slot](bug-K14-a-supply-after-the-last-slot.md)
+- [K15: an outvoted leaver confirmed a supply](bug-K15-a-supply-at-an-outvoted-leaver.md)
+- [K16: a lower retention shut out a leaver that still owed a supply](bug-K16-a-lower-retention-shuts-out-a-leaver.md)
+- [K17: a leaver whose chain lagged confirmed a supply](bug-K17-a-lagging-leavers-supply.md)
 - [S1: a spare signed the slot that its twin had just signed or streamed](bug-S1-a-spare-signs-its-twins-slot.md)
 - [S2: a process had a quorum before it met its twin](bug-S2-two-quorums-of-one-key.md)
 - [S3: a host that woke from a suspend signed its spare's slot](bug-S3-a-suspend-was-no-pause.md)
@@ -726,6 +750,21 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [S11: witnesses that restarted forgot a header](bug-S11-witnesses-forgot-a-header.md)
 - [S12: voters that restarted gave a slot to both twins](bug-S12-a-vote-in-a-guessed-slot.md)
 - [S13: a spare that restarted said that it had missed nothing](bug-S13-a-spare-forgot-its-standby.md)
+- [S14: a witness that returned after its spare said that it had missed nothing](bug-S14-a-witness-returned-after-its-spare.md)
+- [S15: a spare signed over a stream that was begun before the two met](bug-S15-a-spare-signed-over-an-early-stream.md)
+- [S16: a spare that started during a partition signed beside its twin](bug-S16-a-spare-that-started-in-a-partition.md)
+- [S17: a restart forgot the twin, and signed its slot](bug-S17-a-restart-forgot-the-twin.md)
+- [S18: another validator's spare let both twins sign](bug-S18-a-voter-with-a-spare.md)
+- [S19: voters whose chains replayed gave a slot to both twins](bug-S19-voters-that-replay.md)
+- [S20: in a large set, a spare that started in a minority signed beside its twin](bug-S20-a-lease-that-nobody-granted.md)
+- [S21: a copy of a running node's files was taken for its heir](bug-S21-a-copy-was-an-heir.md)
+- [S24: a second short partition lets both twins sign](bug-S24-a-second-short-partition-lets-both-twins-sign.md)
+- [S25: a backup that is restored in place signs again (open)](bug-S25-a-backup-that-is-restored-in-place-signs-again.md)
+- [S26: a peer that was down lets a backup sign again (open)](bug-S26-a-peer-that-was-down-lets-a-backup-sign-again.md)
+- [S27: a new host ignores a voter that withholds its slot (open)](bug-S27-a-new-host-ignores-a-voter-that-withholds-its-slot.md)
+- [S28: a large set's backup signs beside its original (open)](bug-S28-a-large-sets-backup-signs-beside-its-original.md)
+- [S29: voters that are told their slot late give it twice (open)](bug-S29-voters-that-are-told-their-slot-late-give-it-twice.md)
+- [S30: spares that restart in a partition grant each other their keys (open)](bug-S30-spares-that-restart-in-a-partition-grant-each-other-their-keys.md)
 - [W34: a node that missed a named round says that it had no block](bug-W34-a-missed-round-had-no-block.md)
 - [W35: a fast chain's slot is called expired while its block is owed](bug-W35-a-fast-chains-slot-was-expired.md)
 - [W36: a fast chain's block of a node's downtime has no certificate](bug-W36-no-certificate-for-a-copy.md)
@@ -740,6 +779,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [W45: a node that had not caught up judged certificates by an old set](bug-W45-certificates-judged-by-an-old-set.md)
 - [W46: a node that lacked a retained or computed set denied its blocks](bug-W46-ready-without-a-retained-set.md)
 - [W47: a node gave a stored certificate that its own set refused](bug-W47-a-void-certificate-is-given.md)
+- [W48: a corrected region makes earlier aggregates look forged](bug-W48-a-corrected-region-makes-aggregates-forged.md)
 - [W49: a roster that is cut short](bug-W49-a-roster-that-is-cut-short.md)
 - [W50: a refused reload takes an epoch](bug-W50-a-refused-reload-takes-an-epoch.md)
 - [W51: a certified block raises no `available`](bug-W51-no-verdict-after-a-stall.md)
@@ -762,7 +802,9 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [W67: a raised retention turns expired blocks into missing ones](bug-W67-a-raised-retention.md)
 - [W68: a restarted node lists no block for its oldest slots](bug-W68-the-oldest-slots-were-empty.md)
 - [W69: a node that is given a set two minutes late denies its blocks](bug-W69-a-set-two-minutes-late.md)
+- [W70: a cut-off proposer's block is called abandoned](bug-W70-a-silent-proposers-block-is-called-abandoned.md)
 - [W71: a repeated publish was out of turn after a restart](bug-W71-a-repeated-publish-was-out-of-turn.md)
+- [W72: a node calls a block missing whose lane it has confirmed](bug-W72-a-held-lane-is-called-missing.md)
 - [W73: a node gathers a certificate for a proposer that a late set has removed](bug-W73-a-removed-proposer-was-certified.md)
 - [W74: a node forgot or ignored a set that its peers had named](bug-W74-a-named-set-is-forgotten.md)
 - [W75: signers that lacked the new set made a certificate](bug-W75-signers-of-an-earlier-set.md)
@@ -771,6 +813,8 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [W78: a follower that lacked a set called a true certificate forged](bug-W78-a-follower-judges-by-an-old-set.md)
 - [W79: a forked Python client gives another root's block](bug-W79-a-forked-python-client.md)
 - [W80: a reader beyond the memory limit](bug-W80-a-reader-beyond-the-memory-limit.md)
+- [W81: a sole validator reports a backlog](bug-W81-a-sole-validators-backlog.md)
+- [W82: a backup brings back a withdrawn epoch (open)](bug-W82-a-backup-brings-back-a-withdrawn-epoch.md)
 - [W83: a reload takes a foreign epoch](bug-W83-a-reload-takes-a-foreign-epoch.md)
 - [W84: followers and nodes behind NAT did not hear of a set that they lacked](bug-W84-missed-sets-at-followers-and-behind-nat.md)
 - [W85: a paused node judged certificates of the slots that it had slept through](bug-W85-a-paused-node-judges-later-slots.md)
@@ -778,7 +822,62 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [W88: a node that was away calls an expired block abandoned](bug-W88-a-node-that-was-away-calls-an-expired-block-abandoned.md)
 - [W89: a restarted sole validator calls expired blocks abandoned](bug-W89-a-restarted-sole-validator-calls-expired-blocks-abandoned.md)
 - [W90: a lying upstream gives a follower's reader another block](bug-W90-a-lying-upstream-gives-a-reader-another-block.md)
+- [W91: a cut in a set's last slot makes the next set deny its block](bug-W91-a-cut-in-a-sets-last-slot.md)
+- [W92: joiners vouch for a set whose headers they do not list](bug-W92-joiners-vouch-for-an-old-set.md)
+- [W93: a follower behind a leaver denies recent blocks](bug-W93-a-follower-behind-a-leaver.md)
+- [W94: a follower goes by a cut-off upstream while the other refills](bug-W94-a-follower-goes-by-a-cut-off-upstream.md)
+- [W95: a wiped signer completes a quorum that denies its block](bug-W95-a-wiped-signer-completes-a-quorum.md)
+- [W96: behind NAT, one liar's list stands for a quorum](bug-W96-one-liars-list-behind-nat.md)
+- [W97: a node that was told a false slot calls live blocks abandoned](bug-W97-a-false-slot-denies-live-blocks.md)
+- [W98: a wiped validator with 70% denies a header that its peers list](bug-W98-a-rich-wiped-validator-denies-a-header.md)
+- [W99: a node behind NAT denies the blocks of its downtime](bug-W99-a-node-behind-nat-denies-its-downtime.md)
+- [W100: a node behind NAT whose clock is ahead denies live blocks](bug-W100-a-clock-ahead-behind-nat.md)
+- [W101: a node that was away before a raised retention denies expired blocks](bug-W101-away-before-a-raised-retention.md)
+- [W102: a fast chain's certified blocks raise no `available`](bug-W102-an-outrun-block-has-no-events.md)
 - [W103: a Go stream that reached no node ate the start of its block](bug-W103-a-go-stream-eats-the-start-of-its-block.md)
+- [W104: a roster that is cut in its first epoch](bug-W104-a-roster-cut-in-its-first-epoch.md)
+- [W105: a refusal looks like a broken connection](bug-W105-a-refusal-looks-like-a-broken-connection.md)
+- [W106: a late node keeps a mistyped set](bug-W106-a-late-node-keeps-a-mistyped-set.md)
+- [W107: a follower gives a root's older header while an upstream is down](bug-W107-a-follower-gives-an-older-header.md)
+- [W108: a joiner denies or withholds the old set's named blocks (also W129)](bug-W108-a-joiner-drops-named-headers.md)
+- [W109: a fast chain's joiner calls retained blocks expired](bug-W109-a-fast-chains-joiner-says-expired.md)
+- [W110: a follower denies the blocks that its upstream has yet to fetch](bug-W110-a-follower-denies-unfetched-blocks.md)
+- [W111: a follower's follower denies a named block that it holds](bug-W111-a-followers-follower-denies-a-block.md)
+- [W112: a validator that skips a round denies its block](bug-W112-a-skipped-round-is-denied.md)
+- [W114: lists from before a round rule out its header (also W113, W122)](bug-W114-old-lists-rule-out-a-header.md)
+- [W115: a joiner denies the old set's last blocks as its own set begins](bug-W115-a-joiner-denies-the-last-blocks.md)
+- [W116: a follower calls a round abandoned that its upstream skipped](bug-W116-a-follower-abandons-a-skipped-round.md)
+- [W117: a lagging proposer certifies a block that was called abandoned](bug-W117-a-lagging-proposer.md)
+- [W118: a restarted node has no set for a retained certificate](bug-W118-a-restarted-node-has-no-set-for-a-retained-certificate.md)
+- [W119: after a restart, a fast chain's empty slot is called expired (open)](bug-W119-an-empty-slot-is-called-expired.md)
+- [W120: a round that is listed early raises no `available`](bug-W120-an-early-round-raises-no-available.md)
+- [W121: in a large set, those that skip a round call its block abandoned](bug-W121-a-large-set-abandons-a-skipped-round.md)
+- [W123: a cut ends verifying by a retained set](bug-W123-a-cut-ends-verifying-by-a-retained-set.md)
+- [W124: a wiped node hides a header by an older set](bug-W124-a-wiped-node-hides-a-header-by-an-older-set.md)
+- [W125: a roster without its past denies blocks](bug-W125-a-roster-without-its-past-denies-blocks.md)
+- [W127: a failed Go stream reads on](bug-W127-a-failed-go-stream-reads-on.md)
+- [W128: a leaver denies a header to a call for its certificate](bug-W128-a-leaver-denies-a-header-to-a-certificate-call.md)
+- [W130: a validator with 70% accepts an unnamed header on its only peer's word](bug-W130-a-rich-validator-takes-a-liars-header.md)
+- [W131: a node that was away denied a block of a longer retention](bug-W131-an-earlier-block-is-denied.md)
+- [W132: a second start makes a wiped signer vouch against its block](bug-W132-a-second-start-makes-a-wiped-signer-vouch.md)
+- [W133: a reader that knows no proposer calls a cut-off one's block abandoned](bug-W133-a-reader-that-knows-no-proposer-calls-a.md)
+- [W134: a spare says that its cut-off twin had no block](bug-W134-a-spare-says-that-its-cutoff-twin-had.md)
+- [W136: behind NAT, a liar's link hides a cut for ten seconds](bug-W136-behind-nat-a-liars-link-hides-a-cut.md)
+- [W137: a joiner that is asked while it starts answers from older lists](bug-W137-a-joiner-that-is-asked-while-it-starts.md)
+- [W139: a wiped proposer says that it had no block](bug-W139-a-wiped-proposer-says-that-it-had-no.md)
+- [W140: a wiped node certifies by an older set](bug-W140-a-false-certificate-by-an-older-set.md)
+- [W141: nodes vouch across a set that they lack](bug-W141-nodes-vouch-across-a-set-that-they-lack.md)
+- [W142: a repeated block's certificate is denied](bug-W142-a-repeated-blocks-certificate-is-denied.md)
+- [W143: a fast chain's wiped node calls a leaver's supply missing (open)](bug-W143-a-wiped-node-calls-a-leavers-supply-missing.md)
+- [W144: a rich validator verifies by no outrun set (open)](bug-W144-a-rich-validator-has-no-set-after-a-restart.md)
+- [W145: beyond 200 sets, a wiped node denies retained headers (open)](bug-W145-a-wiped-node-denies-headers-beyond-200-sets.md)
+- [W146: a failed Go stream reads on in a wrapped buffer](bug-W146-a-failed-go-stream-of-joined-buffers.md)
+- [W147: Python streams other bytes than its source gives](bug-W147-python-streams-other-bytes.md)
+- [W148: a returning node calls a block of a longer retention expired (open)](bug-W148-a-returning-node-calls-a-block-of-a-longer-retention-expired.md)
+- [W149: a reader that names the proposer abandons a skipped round (open)](bug-W149-a-reader-that-names-the-proposer-abandons-a-skipped-round.md)
+- [W150: a rich validator denies what its spare has certified (open)](bug-W150-a-rich-validator-denies-what-its-spare-has-certified.md)
+- [W151: a wiped proposer that restarts says that it had no block (open)](bug-W151-a-wiped-proposer-that-restarts-says-that-it-had-no-block.md)
+- [W152: a follower of a leaver and a stalled validator denies headers (open)](bug-W152-a-follower-of-a-leaver-and-a-stalled-validator-denies-headers.md)
 - [C29: slices used up the aliases, and every node aborted](bug-C29-slices-use-up-the-aliases.md)
 - [C30: a search for a certificate outlived its validator set](bug-C30-a-search-outlives-its-set.md)
 - [C31: a large buffer started a pool of threads](bug-C31-a-buffer-starts-threads.md)
@@ -801,12 +900,16 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [C48: a keeper that replays one record keeps a node unready](bug-C48-a-replayed-pin-record.md)
 - [C49: a liar's records of pins stall a node](bug-C49-pin-records-stall-a-node.md)
 - [C50: a liar that says it drains keeps every block on disk](bug-C50-a-liar-drains-for-ever.md)
+- [C51: a follower's wishes stall its validator](bug-C51-a-followers-wishes-stall-its-validator.md)
+- [C52: a lying upstream keeps a follower from fetching](bug-C52-a-lying-upstream-keeps-a-follower-from-fetching.md)
+- [C53: an equivocator's third block (open)](bug-C53-an-equivocators-third-block.md)
 - [C54: the read-only token keeps every block on disk](bug-C54-the-read-only-token-renewed-blocks.md)
 - [C55: crafted certificates](bug-C55-crafted-certificates.md)
 - [C56: a CometBFT validator stops for good after its sidecar's disk was full](bug-C56-cometbft-stops-at-a-full-disk.md)
 - [C57: a CometBFT chain stalls if a payload takes over 5 s](bug-C57-cometbft-stalls-on-slow-links.md)
 - [C58: a CometBFT validator cannot propose after its disk is replaced](bug-C58-cometbft-after-a-replaced-disk.md)
 - [C59: the manual's sample for old blocks ends a chain whose disk is full](bug-C59-the-sample-for-old-blocks.md)
+- [C60: a kept call on an idle runtime](bug-C60-a-kept-call-on-an-idle-runtime.md)
 - [C61: read hangs at a silent node](bug-C61-read-hangs-at-a-silent-node.md)
 - [C62: a secret from a pipe](bug-C62-a-secret-from-a-pipe.md)
 - [C63: commands abort on full output](bug-C63-commands-abort-on-full-output.md)
@@ -829,10 +932,46 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [C84: an expired conflict fails every reload](bug-C84-an-expired-conflict-fails-every-reload.md)
 - [C85: certificates of a far slot hold up true ones](bug-C85-certificates-of-a-far-slot-hold-up-true-ones.md)
 - [C86: a roster from a pipe ends all reloads](bug-C86-a-roster-from-a-pipe-ends-all-reloads.md)
+- [C87: a restarted node could not drain with two of five down](bug-C87-a-restarted-node-cannot-drain.md)
+- [C88: a leaver whose chain had stopped was never safe to wipe](bug-C88-a-leaver-never-drains.md)
+- [C89: a validator that is a quorum gives no header while alone](bug-C89-a-quorum-alone-gives-no-header.md)
 - [C90: a Go stream waited to close its source](bug-C90-a-go-stream-waits-to-close-its-source.md)
+- [C91: a validator behind NAT could not drain](bug-C91-no-drain-behind-nat.md)
+- [C92: peers refused a node's third drain of bytes that were supplied again](bug-C92-a-third-drain-is-refused.md)
+- [C93: a restarted proposer lost its turn beside a slow joiner](bug-C93-a-late-witness-was-never-asked.md)
+- [C94: Python streams a file line by line](bug-C94-python-streams-a-file-by-lines.md)
+- [C95: a drain waited though peers would keep its blocks as long](bug-C95-a-drain-waits-in-vain.md)
+- [C96: a leaver with an undated supply was never safe to wipe](bug-C96-a-leavers-undated-supply.md)
+- [C97: a new disk beside a dead validator leaves readers without a verdict](bug-C97-a-new-disk-beside-a-dead-validator-leaves.md)
+- [C98: a follower never ends a round that only its proposer entered](bug-C98-a-follower-never-ends-a-round-that-only.md)
+- [C99: with one of four down, an uncertified round never ends](bug-C99-with-one-of-four-down-an-uncertified-round.md)
+- [C100: validators behind NAT stopped signing with 30% offline](bug-C100-no-lease-behind-nat.md)
+- [C101: a takeover never ended where the voters had spares too](bug-C101-spares-waited-for-each-other.md)
+- [C102: a rich validator with a new disk needed every peer](bug-C102-a-rich-validators-new-disk.md)
+- [C103: a peer that had missed a new disk withheld a much later slot](bug-C103-a-peer-missed-a-new-disk.md)
+- [C104: a full disk kept its peers from signing](bug-C104-a-full-disk-granted-nothing.md)
+- [C105: a retired spare kept its key from signing after a restart](bug-C105-a-retired-spare.md)
+- [C106: many starts with no network made a node a stranger to its disk](bug-C106-a-crash-loop.md)
+- [C107: behind a relay with no stake, no validator was ready](bug-C107-a-relay-with-no-stake.md)
+- [C108: a node refuses the outrun set that it asks for](bug-C108-a-node-refuses-the-set-that-it-asks-for.md)
+- [C109: no takeover while small or open validators are down](bug-C109-no-takeover-while-small-or-open-validators-are-down.md)
+- [C110: a peer's new disk halts a told chain](bug-C110-a-peers-new-disk-halts-a-told-chain.md)
+- [C111: nested certificates take seventy times their size](bug-C111-nested-certificates-take-seventy-times-their-size.md)
+- [C112: a key that moves in a stopped network refuses its told slot (open)](bug-C112-a-key-that-moves-in-a-stopped-network-refuses-its-told-slot.md)
+- [C113: a peer that missed a move withholds a later slot (open)](bug-C113-a-peer-that-missed-a-move-withholds-a-later-slot.md)
+- [C114: one peer's restart makes a new disk halt a large told chain (open)](bug-C114-one-peers-restart-makes-a-new-disk-halt-a-large-told-chain.md)
+- [C115: a round that only a few have entered never ends (open)](bug-C115-a-round-that-only-a-few-have-entered-never-ends.md)
+- [M23: missed blocks wait behind later ones until they expire](bug-M23-missed-blocks-wait-behind-later-ones-until-they-expire.md)
+- [M24: a follower at half load gets no old block](bug-M24-a-follower-at-half-load-gets-no-old-block.md)
 - [M25: validators that keep only their lanes never sign a certificate](bug-M25-a-lane-never-signed.md)
 - [M26: validators that hold a block as a copy never sign its certificate](bug-M26-a-copy-never-signed.md)
 - [M27: a fast chain's block gets no receipts within its ten minutes](bug-M27-no-receipts-on-a-fast-chain.md)
+- [M28: a large set cannot certify a block of its last epoch](bug-M28-a-large-set-cannot-certify-a-block-of-its-last-epoch.md)
+- [M29: behind NAT no certificate of receipts can be gathered](bug-M29-behind-nat-no-certificate-of-receipts-can-be-gathered.md)
+- [M30: a follower gets only forty certificates a second](bug-M30-a-follower-gets-only-forty-certificates-a-second.md)
+- [M31: a leaver is told to ask again for ever](bug-M31-a-leaver-is-told-to-ask-again-for-ever.md)
+- [M32: a follower's reader falls ever further behind with 30% offline](bug-M32-a-followers-reader-falls-ever-further-behind-with.md)
+- [M38: one outage uses up both bursts that test a downlink](bug-M38-one-outage-uses-up-both-bursts.md)
 - [O1: a founder's spare displaced the active process](bug-O1-a-founders-spare-took-over.md)
 - [O2: the doctor fails before an upgrade](bug-O2-the-doctor-fails-before-an-upgrade.md)
 - [O3: the space of one proposer](bug-O3-the-space-of-one-proposer.md)
@@ -844,6 +983,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [O9: a full disk stopped a first start](bug-O9-a-full-disk-stops-a-first-start.md)
 - [O10: a restarted node with no descriptors could not save](bug-O10-no-descriptors-after-a-restart.md)
 - [O11: a large stake](bug-O11-a-large-stake.md)
+- [O12: a plain TLS certificate stops the start (partly open)](bug-O12-a-plain-certificate-stops-the-start.md)
 - [O13: a variable within a path](bug-O13-a-variable-within-a-path.md)
 - [O14: bytes that are no key](bug-O14-bytes-that-are-no-key.md)
 - [O15: a misspelt log level](bug-O15-a-misspelt-log-level.md)
@@ -853,6 +993,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [O20: Go's `Follow` ends at a proxy's 504](bug-O20-follow-ends-at-a-proxys-504.md)
 - [O21: a waiting reader is closed as idle](bug-O21-a-waiting-reader-is-closed-as-idle.md)
 - [O22: Python's `read_stream` mangles a key in base64](bug-O22-a-key-in-base64.md)
+- [O23: a malformed head gets no JSON](bug-O23-a-malformed-head-gets-no-json.md)
 - [O24: an equivocation from the python client](bug-O24-an-equivocation-from-the-python-client.md)
 - [O25: readers that are gone keep their places](bug-O25-readers-that-are-gone-keep-their-places.md)
 - [O26: a link to nowhere](bug-O26-a-link-to-nowhere.md)
@@ -861,4 +1002,5 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [O29: a folder with a dollar after a wipe](bug-O29-a-folder-with-a-dollar-after-a-wipe.md)
 - [O30: a variable after the home](bug-O30-a-variable-after-the-home.md)
 - [O31: a renewed key from a pipe](bug-O31-a-renewed-key-from-a-pipe.md)
+- [O32: a reload ignores an epoch from before the node's first (open)](bug-O32-a-reload-ignores-an-earlier-epoch.md)
 - [X8: a test failed in CI, and its message was lost (open)](bug-X8-a-failure-without-a-message.md)
