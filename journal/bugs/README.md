@@ -855,6 +855,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [W123: a cut ends verifying by a retained set](bug-W123-a-cut-ends-verifying-by-a-retained-set.md)
 - [W124: a wiped node hides a header by an older set](bug-W124-a-wiped-node-hides-a-header-by-an-older-set.md)
 - [W125: a roster without its past denies blocks](bug-W125-a-roster-without-its-past-denies-blocks.md)
+- [W126: a wiped node denies a named header (open)](bug-W126-a-wiped-node-denies-a-named-header.md)
 - [W127: a failed Go stream reads on](bug-W127-a-failed-go-stream-reads-on.md)
 - [W128: a leaver denies a header to a call for its certificate](bug-W128-a-leaver-denies-a-header-to-a-certificate-call.md)
 - [W130: a validator with 70% accepts an unnamed header on its only peer's word](bug-W130-a-rich-validator-takes-a-liars-header.md)
@@ -862,8 +863,10 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [W132: a second start makes a wiped signer vouch against its block](bug-W132-a-second-start-makes-a-wiped-signer-vouch.md)
 - [W133: a reader that knows no proposer calls a cut-off one's block abandoned](bug-W133-a-reader-that-knows-no-proposer-calls-a.md)
 - [W134: a spare says that its cut-off twin had no block](bug-W134-a-spare-says-that-its-cutoff-twin-had.md)
+- [W135: a cut in mid-stream is called abandoned (open)](bug-W135-a-cut-in-mid-stream-is-called-abandoned.md)
 - [W136: behind NAT, a liar's link hides a cut for ten seconds](bug-W136-behind-nat-a-liars-link-hides-a-cut.md)
 - [W137: a joiner that is asked while it starts answers from older lists](bug-W137-a-joiner-that-is-asked-while-it-starts.md)
+- [W138: a signer's old or new disk hides the latest header (open)](bug-W138-an-old-or-new-disk-hides-the-latest-header.md)
 - [W139: a wiped proposer says that it had no block](bug-W139-a-wiped-proposer-says-that-it-had-no.md)
 - [W140: a wiped node certifies by an older set](bug-W140-a-false-certificate-by-an-older-set.md)
 - [W141: nodes vouch across a set that they lack](bug-W141-nodes-vouch-across-a-set-that-they-lack.md)

@@ -6,7 +6,8 @@ new one never signs while they are away, though the old one has given the key ba
 stop any successor is promised no wait, and blocks are promised with 30% of the stake offline.
 
 With --spare the successor is a hot spare. With --back the new host is stopped cleanly after 10 s,
-and the old one starts again, but signs nothing either. With --control three of the four are down."""
+and the old one starts again, but signs nothing either. With --control three of the four are down.
+"""
 
 import signal
 import sys
