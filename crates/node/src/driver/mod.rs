@@ -11,6 +11,7 @@ mod early;
 pub mod inbox;
 mod items;
 mod prepare;
+mod requests;
 pub mod sets;
 mod sleep;
 mod snapshot;
@@ -20,26 +21,21 @@ mod workers;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use swell_codec::{Encoded, Root};
+use swell_codec::Root;
 use swell_protocol::custody::{self, DiskJob, DiskNews, SupplyError};
 use swell_protocol::explain::Origin;
 use swell_protocol::wire::Packet;
 use swell_protocol::{
-    Absence, Answer, BlockId, Engine, Epoch, Event, Header, IndexSet, Input, Output, PeerId,
-    PublicKey, PublishError, Slot, Swarm, Time, live,
+    BlockId, Engine, Event, Input, Output, PeerId, PublishError, Slot, Time, live,
 };
-use swell_store::{Fault, OpenError, Store};
-use tokio::sync::oneshot;
+use swell_store::OpenError;
 
 use crate::clock::{Clock, Now, Timetable};
 use crate::error::Error;
-use crate::items::Hint;
 use crate::log::Log;
-use crate::publication::Publication;
 use crate::transport::Transport;
 use crate::turn::{self, Host};
 pub use addresses::AddressBook;
-use clients::MAX_WAITING;
 pub use clients::{Clients, FETCH_LEASE, Holding};
 pub use disk::DiskThreads;
 use inbox::Inbox;
@@ -86,10 +82,6 @@ pub struct Driver {
     pub preparation: Preparation,
     /// Why it must stop.
     pub refusal: Option<OpenError>,
-}
-
-fn transient(absence: Absence) -> Error {
-    if absence == Absence::Held { Error::Unreadable } else { Error::CatchingUp }
 }
 
 impl Driver {
@@ -376,203 +368,6 @@ impl Driver {
             Ok(()) => self.clients.unrecorded.entry(root).or_default().push(supplier),
             Err(error) => _ = supplier.send(Err(error)),
         }
-    }
-}
-
-/// What the handle asks for.
-impl Driver {
-    pub fn store(&self) -> &Store {
-        self.disk.store()
-    }
-
-    /// Why the disk has just refused a write.
-    pub fn disk_fault(&self) -> Fault {
-        self.store()
-            .health()
-            .err()
-            .unwrap_or_else(|| Fault::Failed("a write did not finish".into()))
-    }
-
-    pub fn swarm(&self) -> &Swarm {
-        self.engine.swarm()
-    }
-
-    pub fn is_ready(&self) -> bool {
-        self.swarm().is_ready()
-            && !self.swarm().is_paused(self.now.time)
-            && !self.lacks_set(self.swarm().slot())
-            && self.store().lasting_fault().is_none()
-    }
-
-    /// Takes the chain's word. Its first in this process ends the guess, even if it names the same slot or an earlier one.
-    pub fn advance_slot(&mut self, slot: Slot) {
-        if slot > self.chain_slot || (slot == self.chain_slot && self.first_slot.is_none()) {
-            self.chain_slot = slot;
-            self.first_slot.get_or_insert(slot);
-            self.store().note_told(slot);
-            self.disk.write();
-            self.begin_slot(slot);
-        }
-    }
-
-    pub fn set_proposer(&mut self, slot: Slot, key: PublicKey) -> Result<(), Error> {
-        let judged = self.swarm().may_name_proposer(slot, key);
-        // A name that only agrees with a schedule is not noted.
-        let is_noted = judged.is_ok() && self.epoch_of(slot).is_some_and(|it| it.is_told());
-        if !is_noted && self.sets.is_unread_at(&self.addresses, slot) {
-            return Err(Error::Unreadable);
-        }
-        judged?;
-        self.handle(Input::Proposer(slot, key));
-        Ok(())
-    }
-
-    fn begin_slot(&mut self, slot: Slot) {
-        self.handle(Input::Slot(slot));
-        self.disk.inspect();
-    }
-
-    /// The first of this node's slots for which neither the signer, a stream nor the guard would refuse a new block.
-    fn next_turn(&self) -> Option<Slot> {
-        let (streams, guard) = (&self.items.planner.streams.outbound, self.store().guard());
-        let is_used = |slot| streams.admits(slot, None).is_err() || guard.is_used(slot);
-        self.swarm().next_turn_without(is_used)
-    }
-
-    pub fn may_publish(
-        &mut self,
-        slot: Slot,
-        bytes: u64,
-        root: Option<Root>,
-    ) -> Result<(), PublishError> {
-        // A client that reads the same wall clock may be a moment ahead of our chores.
-        self.chores();
-        // The slot's turn and its stakes may be another set's than this node goes by.
-        if self.lacks_set(slot) {
-            return Err(PublishError::CatchingUp);
-        }
-        self.items.planner.streams.outbound.admits(slot, root)?;
-        turn::may_publish(self, slot, bytes, root)?;
-        self.items.planner.on_publishing(slot);
-        Ok(())
-    }
-
-    pub fn publish(
-        &mut self,
-        slot: Slot,
-        encoded: Arc<Encoded>,
-        hint: Hint,
-    ) -> Result<Publication, Error> {
-        let commitment = encoded.commitment();
-        self.may_publish(slot, commitment.layout().block_bytes(), Some(commitment.root()))?;
-        let block = BlockId { slot, proposer: self.swarm().key(), root: commitment.root() };
-        let certificate = self.clients.certificates.add(block, MAX_WAITING);
-        let certificate = certificate.inspect_err(|_| self.workers.dropped.client += 1)?;
-        let epoch = self.epoch_of(slot).ok_or(PublishError::OutOfTurn(slot))?;
-        if let Some(hint) = hint.into_input(slot, block.root) {
-            self.handle(hint);
-        }
-        self.handle(live::Input::Publish(slot, encoded));
-        self.disk.mend_guard();
-        Ok(Publication {
-            advised_block_bytes: self.swarm().live().advised_block_bytes(),
-            commitment,
-            proposer: self.swarm().key(),
-            epoch,
-            certificate,
-        })
-    }
-
-    pub fn epoch_of(&self, slot: Slot) -> Option<Arc<Epoch>> {
-        self.addresses.epochs().iter().rfind(|epoch| epoch.first_slot() <= slot).cloned()
-    }
-
-    pub fn holding(&self, root: Root) -> Holding {
-        let Some(commitment) = self.swarm().commitment(root) else { return Holding::Nothing };
-        let in_custody = self.store().indexes(root).len();
-        if in_custody >= commitment.layout().k() { Holding::Block } else { Holding::Header }
-    }
-
-    /// A root's acknowledged chunks, and their slot. It is an error if more may have been acknowledged.
-    pub fn listing(&mut self, root: Root) -> Result<(Option<Slot>, IndexSet), Error> {
-        // The protocol must know of all that has been lost or read by now.
-        self.take_disk_news();
-        let listing = self.swarm().listing(root).ok_or(Error::CatchingUp)?;
-        let may_lack_lane = self.store().may_have_more(root) && self.fault_of_sets().is_some();
-        if !listing.is_complete || may_lack_lane {
-            return Err(Error::Unreadable);
-        }
-        Ok((listing.slot, listing.chunks))
-    }
-
-    /// Whether the disk has enough of a root for its verdict, or may have and cannot say so now.
-    pub fn may_hold(&mut self, root: Root) -> bool {
-        let is_hidden = self.store().may_have_more(root);
-        self.take_disk_news();
-        is_hidden || self.holding(root) == Holding::Block
-    }
-
-    /// What to say of a block that has not come.
-    pub fn absence(&mut self, root: Root, slot: Option<Slot>, since: Time) -> Absence {
-        self.take_disk_news();
-        if let Err(doubt) = self.check_retained_sets() {
-            return doubt;
-        }
-        self.swarm().absence(root, slot, since..self.swarm().now())
-    }
-
-    pub fn header(&mut self, root: Root) -> Result<Option<Header>, Error> {
-        self.take_disk_news();
-        let header = self.swarm().header(self.now.time, root).map_err(transient)?;
-        if header.is_none() {
-            self.knows_headers(0)?;
-        }
-        Ok(header)
-    }
-
-    /// Gives a transient error if this node may lack a header of slot `from` or later.
-    pub fn knows_headers(&mut self, from: Slot) -> Result<(), Error> {
-        self.take_disk_news();
-        self.swarm().knows_headers(self.now.time, from).map_err(transient)?;
-        // Without its slot's set, a header seems to be signed by the wrong key.
-        self.check_retained_sets().map_err(transient)
-    }
-
-    /// If a question must wait for fresh lists, has them read and gives the question's time. With no time, it is asked now.
-    pub fn await_lists(&mut self, asked_at: Option<Time>) -> Option<Time> {
-        let asked_at = asked_at.unwrap_or(self.now.time);
-        self.swarm().needs_check(asked_at).then(|| {
-            self.handle(custody::Input::Check);
-            asked_at
-        })
-    }
-
-    /// A get begins, at the time that this gives.
-    pub fn on_asked(&mut self, root: Root, slot: Option<Slot>) -> Time {
-        self.handle(custody::Input::Asked(root, slot));
-        self.swarm().now()
-    }
-
-    /// Adds a client that waits for the verdict on `root`.
-    pub fn await_verdict(&mut self, root: Root) -> Result<oneshot::Receiver<Answer>, Error> {
-        let answer = self.clients.verdicts.add(root, self.holding(root).max_waiting());
-        answer.inspect_err(|_| self.workers.dropped.client += 1)
-    }
-
-    /// Has the protocol look for `root` for the length of one lease, and says whether it will. If it
-    /// will not, a block that arrives by itself still reaches those who wait.
-    pub fn fetch(&mut self, root: Root) -> bool {
-        self.clients.verdicts.renew(&root);
-        let now = self.now.real;
-        let is_leased =
-            self.swarm().commitment(root).is_some() || self.clients.lease_search(now, root);
-        if is_leased {
-            self.handle(custody::Input::Fetch(
-                root,
-                self.now.time + self.clock.protocol(FETCH_LEASE),
-            ));
-        }
-        is_leased
     }
 }
 
