@@ -17,7 +17,7 @@ use super::judging::may_lack_set;
 use super::repairing::Round;
 use super::{Keeper, validator_key};
 use crate::cx::Cx;
-use crate::ledger::{Blocks, Digests};
+use crate::ledger::{Blocks, Digests, Left};
 use crate::repair::Lister;
 use crate::{links, pins};
 
@@ -114,7 +114,7 @@ impl Keeper {
         (0..count).map(page).collect()
     }
 
-    /// A block's header, and the milliseconds for which it is still owed, with any [`UNVOUCHED`] and [`BARE`].
+    /// A block's header, and the `left_ms` of its stated term, with any [`UNVOUCHED`] and [`BARE`].
     pub(super) fn item(&self, cx: &Cx, block: BlockId) -> Option<(Header, u64)> {
         let entry = self.ledger.get(block.root)?;
         let vouches = entry.leases_of(block).any(|it| it.claim.header().is_some());
@@ -131,7 +131,7 @@ impl Keeper {
         let lease = entry.leases_of(block).max_by_key(|it| (it.owed_slot(), it.owed_until))?;
         Some((
             *lease.claim.signed()?,
-            lease.whole_term(cx.now, &self.ledger.retention).left_ms + mark,
+            lease.stated_term(cx.now, &self.ledger.retention).left_ms + mark,
         ))
     }
 
@@ -202,7 +202,9 @@ impl Keeper {
         let (vouches, is_bare, left_ms) =
             (marks & UNVOUCHED == 0, marks & BARE > 0, left_ms - marks);
         let term = self.ledger.retention.bound(Term { slot: Some(header.slot), left_ms });
-        let left = self.listed_time(cx, peer, term);
+        let longer = self.longer_term(cx, peer, &header, term);
+        let left = Left::of(term).time.min(self.ledger.retention.promised());
+        let left = longer.map_or(left, |it| it.time());
         let mut holder = Some(peer).filter(|&peer| cx.link(peer).is_some());
         if !self.is_accepted(&header) {
             let known = self.candidates.get(&header).map(|candidate| candidate.header);
@@ -229,7 +231,9 @@ impl Keeper {
             }
             self.count_refusal(cx, &header);
         }
-        self.prolong_copy(cx, peer, header, term);
+        if let Some(term) = longer {
+            self.prolong(cx, header, term);
+        }
         if is_awaited
             && may_lack_set(cx, header.slot, set_from, [peer])
             && self.servable(root).is_empty()

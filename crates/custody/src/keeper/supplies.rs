@@ -259,6 +259,10 @@ impl Keeper {
         }
     }
 
+    pub(super) fn has_room_on_trust(&self, cx: &Cx, key: PublicKey, root: Root) -> bool {
+        self.on_trust.has_room(key, root, trusted_room(cx), cx.config.max_block_bytes)
+    }
+
     /// Takes so many bytes of room for a root that is kept on one key's word, and says whether there was any.
     pub(super) fn take_on_trust(
         &mut self,
@@ -267,8 +271,7 @@ impl Keeper {
         root: Root,
         bytes: u64,
     ) -> bool {
-        let has_room =
-            self.on_trust.has_room(key, root, trusted_room(cx), cx.config.max_block_bytes);
+        let has_room = self.has_room_on_trust(cx, key, root);
         if has_room {
             self.on_trust.insert(key, root, bytes, (cx.now, cx.frontier()));
         }

@@ -21,21 +21,28 @@ const PAGE_ITEMS: usize = 512;
 #[derive(Clone, Debug, Default)]
 pub struct Digests {
     /// None is empty.
-    pages: Vec<(Vec<BlockId>, Sum)>,
+    pages: Vec<(Vec<Item>, Sum)>,
 }
 
 type Sum = Wrapping<u128>;
+/// A place, and a *tag* that two lists must also agree on.
+type Item = (BlockId, u64);
 
 /// A point between two items: the number of items before it, and the sum of their hashes.
 #[derive(Clone, Copy)]
 struct Cut(usize, Sum);
 
 /// A root is a hash already. The slot and the proposer are mixed in, so that blocks with one root give different sums.
-fn hash(item: &BlockId) -> Sum {
+fn hash((item, tag): &Item) -> Sum {
     let root = u128::from_le_bytes(*item.root.as_bytes().first_chunk().expect("32 bytes"));
     let mix = |value: u128| (value ^ (value >> 64)).wrapping_mul(root | 1);
     let proposer = u128::from_le_bytes(*item.proposer.0.first_chunk().expect("32 bytes"));
-    Wrapping(mix(mix(mix(root ^ u128::from(item.slot)) ^ proposer)))
+    let place = mix(mix(root ^ u128::from(item.slot)) ^ proposer);
+    Wrapping(mix(place ^ u128::from(*tag)))
+}
+
+fn page(items: &[Item]) -> (Vec<Item>, Sum) {
+    (items.to_vec(), items.iter().map(hash).sum())
 }
 
 fn digest(salt: u32, start: Cut, end: Cut) -> [u8; 8] {
@@ -49,30 +56,32 @@ impl Digests {
     pub fn new(mut items: Vec<BlockId>) -> Self {
         items.sort();
         items.dedup();
-        let page = |items: &[BlockId]| (items.to_vec(), items.iter().map(hash).sum());
+        let items = Vec::from_iter(items.into_iter().map(|place| (place, 0)));
         Self { pages: items.chunks(PAGE_ITEMS).map(page).collect() }
     }
 
-    /// Adds or removes an item.
-    pub fn set(&mut self, item: BlockId, is_listed: bool) {
+    /// Adds or removes an item that has no tag.
+    pub fn set(&mut self, place: BlockId, is_listed: bool) {
+        self.tag(place, is_listed.then_some(0));
+    }
+
+    /// Lists a place with this tag, or removes it.
+    pub fn tag(&mut self, place: BlockId, tag: Option<u64>) {
+        let new = tag.map(|tag| (place, tag));
         if self.pages.is_empty() {
-            return self.pages.extend(is_listed.then(|| (vec![item], hash(&item))));
+            return self.pages.extend(new.map(|item| page(&[item])));
         }
-        let number = self.pages.partition_point(|page| page.0[0] <= item).saturating_sub(1);
+        let number = self.pages.partition_point(|page| page.0[0].0 <= place).saturating_sub(1);
         let (items, sum) = &mut self.pages[number];
-        match items.binary_search(&item) {
-            Err(at) if is_listed => {
-                items.insert(at, item);
-                *sum += hash(&item);
-            }
-            Ok(at) if !is_listed => *sum -= hash(&items.remove(at)),
-            _ => {}
-        }
+        let found = items.binary_search_by_key(&place, |item| item.0);
+        let old = found.map_or_else(|at| at..at, |at| at..at + 1);
+        *sum += new.iter().map(hash).sum::<Sum>();
+        *sum -= items.splice(old, new).map(|item| hash(&item)).sum::<Sum>();
         if items.is_empty() {
             self.pages.remove(number);
         } else if items.len() > PAGE_ITEMS {
             let halves = items.chunks(PAGE_ITEMS / 2 + 1);
-            let halves = Vec::from_iter(halves.flat_map(|half| Self::new(half.to_vec()).pages));
+            let halves = Vec::from_iter(halves.map(page));
             self.pages.splice(number..=number, halves);
         }
     }
@@ -82,13 +91,14 @@ impl Digests {
         self.pages.iter().flat_map(move |(items, _)| {
             let skipped = first.min(items.len());
             first -= skipped;
-            items[skipped..].iter().copied()
+            items[skipped..].iter().map(|item| item.0)
         })
     }
 
     /// The point after the items that are `after` or earlier, or before `slot`. With no slot it is the end.
     fn cut(&self, after: Option<BlockId>, slot: Option<Slot>) -> Cut {
-        let is_before = |it: &BlockId| Some(*it) <= after || slot.is_none_or(|slot| it.slot < slot);
+        let is_before =
+            |(it, _): &Item| Some(*it) <= after || slot.is_none_or(|slot| it.slot < slot);
         let whole = self.pages.partition_point(|page| page.0.last().is_some_and(is_before));
         let part =
             self.pages.get(whole).map_or(&[][..], |it| &it.0[..it.0.partition_point(is_before)]);

@@ -143,10 +143,16 @@ impl Lease {
         self.claim.slot().map(|slot| slot.saturating_add(self.extra_slots))
     }
 
+    /// What is left of the promise, with its retention.
+    pub fn stated_term(&self, now: Time, retention: &Retention) -> Term {
+        let time = if self.is_timed { self.owed_until - now } else { Duration::ZERO };
+        retention.stated(self.claim.slot(), self.extra_slots, time)
+    }
+
     /// The [`term`](Self::term) for a peer that must know all of it, even if it is prolonged.
     pub fn whole_term(&self, now: Time, retention: &Retention) -> Term {
         match self.is_prolonged {
-            true => retention.stated(self.claim.slot(), self.extra_slots, self.owed_until - now),
+            true => self.stated_term(now, retention),
             false => self.term(now),
         }
     }

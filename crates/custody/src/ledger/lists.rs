@@ -1,9 +1,9 @@
 //! The lists that a node compares with its peers'. Each change to a claim updates them, so no comparison reads the ledger.
 
 use swell_codec::Root;
-use swell_types::{BlockId, Claim, Header};
+use swell_types::{BlockId, Claim, Header, Time};
 
-use super::{Digests, Ledger};
+use super::{Digests, Entry, Ledger, Left, Retention};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Blocks {
@@ -22,6 +22,14 @@ impl Blocks {
     /// may be the last. That header is not known, so that the node goes on hearing who vouches for it.
     fn header(self, claim: &Claim) -> Option<&Header> {
         if self == Self::Known { claim.header() } else { claim.signed() }
+    }
+
+    /// The retention under which a block is in this list, if it is.
+    fn tag(self, now: Time, retention: &Retention, entry: &Entry, block: BlockId) -> Option<u64> {
+        let owed = entry.leases_of(block).filter(|it| it.is_owed(now, retention));
+        let listed = owed.filter(|it| self.header(&it.claim).is_some());
+        let tags = listed.map(|it| Left::of(it.stated_term(now, retention)).retention());
+        tags.max().filter(|_| entry.is_listed[self as usize])
     }
 }
 
@@ -57,11 +65,7 @@ impl Ledger {
         let (now, retention) = (self.swept_at, &self.retention);
         if let Some(block) = claim.signed().map(Header::id) {
             for list in Blocks::ALL {
-                let is_owed = entry
-                    .leases_of(block)
-                    .any(|it| list.header(&it.claim).is_some() && it.is_owed(now, retention));
-                let is_listed = is_owed && entry.is_listed[list as usize];
-                self.lists.blocks[list as usize].set(block, is_listed);
+                self.lists.blocks[list as usize].tag(block, list.tag(now, retention, entry, block));
             }
         } else {
             let slot = entry.pin_term(now, retention).map(|term| term.slot.unwrap_or(u64::MAX));
@@ -75,13 +79,14 @@ impl Ledger {
 
     pub(super) fn check_lists(&self) {
         let (now, retention) = (self.swept_at, &self.retention);
-        for (number, list) in self.lists.blocks.iter().enumerate() {
-            let listed = self.entries().filter(|entry| entry.is_listed[number]);
-            let owed =
-                listed.flat_map(|it| it.leases.values()).filter(|it| it.is_owed(now, retention));
-            let blocks =
-                owed.filter_map(|it| Blocks::ALL[number].header(&it.claim)).map(Header::id);
-            assert!(list.items(0).eq(Digests::new(blocks.collect()).items(0)));
+        for list in Blocks::ALL {
+            let mut expected = Digests::default();
+            for entry in self.entries() {
+                for block in entry.claims().filter_map(Claim::signed).map(Header::id) {
+                    expected.tag(block, list.tag(now, retention, entry, block));
+                }
+            }
+            assert_eq!(self.list(list).ranges(0, None), expected.ranges(0, None));
         }
         let pins = self.entries.iter().filter_map(|(&root, entry)| {
             Some(BlockId::unsigned(entry.pin_term(now, retention)?.slot.unwrap_or(u64::MAX), root))

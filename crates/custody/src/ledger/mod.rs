@@ -181,7 +181,7 @@ impl Ledger {
             }
         }
         self.extra_slots.extend(Some(lease.extra_slots).filter(|&extra| extra > 0));
-        let (claim, is_far) = (lease.claim.clone(), lease.is_far);
+        let (claim, is_far, is_prolonged) = (lease.claim.clone(), lease.is_far, lease.is_prolonged);
         let entry = self.entries.entry(root).or_insert_with(|| {
             Entry::new(commitment, self.tombstones.get(root).and_then(|it| it.is_valid))
         });
@@ -190,7 +190,8 @@ impl Ledger {
         self.by_slot.insert((claim.slot(), key, root));
         let edge = self.retention.oldest().max(self.retention.oldest_owed());
         let has_expired = is_far || claim.slot().is_some_and(|slot| slot < edge);
-        self.look_at(root, key, has_expired.then_some(Time::ZERO));
+        // The retention under which a prolonged claim is listed changes when its time ends.
+        self.look_at(root, key, (has_expired || is_prolonged).then_some(Time::ZERO));
         self.relist(root, &claim);
     }
 

@@ -1,7 +1,7 @@
 //! Claims that were saved under a longer retention than this process has. They keep that one.
 //!
 //! Such a claim is *prolonged*. Peers cut a term to their present retention, unless it *states* one of its own.
-//! The term of a prolonged claim does. So does every record of a pin, since it may outlast the settings.
+//! The term of a prolonged claim does. So does every listed term and every record of a pin, since settings change.
 
 use std::time::Duration;
 
@@ -43,6 +43,11 @@ impl Left {
 
     pub fn is_stated(self) -> bool {
         self.heights > 0
+    }
+
+    /// The stated retention alone, as a `left_ms`.
+    pub fn retention(self) -> u64 {
+        Self { time: Duration::ZERO, ..self }.to_ms()
     }
 
     pub fn to_ms(self) -> u64 {

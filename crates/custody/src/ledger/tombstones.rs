@@ -43,6 +43,11 @@ impl Tombstones {
         self.get(root).is_some_and(|tombstone| tombstone.claimed_slot >= Some(slot))
     }
 
+    /// The root's term has proved to be longer than the one that has ended.
+    pub fn reopen(&mut self, root: Root) {
+        self.by_root.entry(root).and_modify(|(_, tombstone)| tombstone.claimed_slot = None);
+    }
+
     pub fn insert(&mut self, root: Root, tombstone: Tombstone) {
         let serial = self.by_age.last_key_value().map_or(0, |(last, _)| last + 1);
         self.by_age.insert(serial, root);

@@ -46,7 +46,7 @@ pub fn record(config: &Config, commitment: Commitment, term: Term) -> PinRecord 
     let secret = blake3::derive_key("swell 1 pin records", &config.key.to_bytes());
     let mut statement = config.chain.statement(b"swell pin", place(&record)).to_vec();
     if Left::of(term).is_stated() {
-        statement.extend(Left { time: Default::default(), ..Left::of(term) }.to_ms().to_be_bytes());
+        statement.extend(Left::of(term).retention().to_be_bytes());
     }
     let mac = blake3::keyed_hash(&secret, &statement);
     record.tag = *mac.as_bytes().first_chunk().expect("32 bytes");

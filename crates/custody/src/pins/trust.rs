@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use swell_codec::Root;
-use swell_types::{Header, IndexSet, PeerId, PublicKey, Slot, Term, Time};
+use swell_types::{PeerId, PublicKey, Slot, Time};
 
 use super::returns::Returns;
 
@@ -18,10 +18,8 @@ struct Room {
 pub struct OnTrust {
     rooms: BTreeMap<PublicKey, Room>,
     pub returns: Returns,
-    /// The peers that have listed a block from a longer retention.
-    pub prolongers: IndexSet,
-    /// The terms that they have stated, while they may all be liars.
-    pub stated_terms: BTreeMap<PeerId, Vec<(Header, Term)>>,
+    /// The latest end, in slots and in time, of the terms from a longer retention that each peer has listed.
+    pub stated_ends: BTreeMap<PeerId, (Slot, Time)>,
 }
 
 impl OnTrust {

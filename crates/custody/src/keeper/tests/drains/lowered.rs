@@ -183,3 +183,67 @@ fn the_first_node_to_lower_its_retention_can_be_drained() {
     net.restart(3);
     assert!(drains(&mut net, 3));
 }
+
+/// True if a node has a block, and will keep it for the long retention.
+fn keeps_long(net: &Net, node: usize, root: Root) -> bool {
+    let mut net = net.clone();
+    (0..4).filter(|&other| other != node).for_each(|other| net.wipe(other));
+    let left = 1990 - net.slot;
+    net.advance(left - 20);
+    live(&mut net, 20);
+    lists(&net, node, root)
+}
+
+#[test]
+fn a_new_disk_learns_a_term_from_lists_that_come_one_after_another() {
+    for is_told in [true, false] {
+        let mut net = Net::new(4, 0, long);
+        net.advance(10);
+        let root = published(&mut net, 0..4);
+        lower(&mut net, only_slots_count);
+        (2..4).for_each(|node| net.cut(node));
+        net.stop(1);
+        net.nodes[1].disk = Default::default();
+        net.start_untold(1);
+        for node in 2..4 {
+            if is_told {
+                net.tell(1, net.slot);
+            }
+            net.run(5);
+            net.nodes[node].is_cut_off = false;
+        }
+        net.run(5);
+        net.tell(1, net.slot);
+        net.wait_until_ready(1);
+        assert!(keeps_long(&net, 1, root), "{is_told}");
+    }
+}
+
+#[test]
+fn a_disk_that_is_replaced_before_its_peers_lower_the_retention_gets_their_term() {
+    for slots in [0, 150] {
+        let mut net = Net::new(4, 0, long);
+        let root = published(&mut net, 0..4);
+        live(&mut net, slots);
+        net.configure = only_slots_count;
+        (0..2).for_each(|node| net.wipe(node));
+        (0..2).for_each(|node| net.wait_until_ready(node));
+        assert!(keeps_long(&net, 1, root), "{slots}");
+    }
+}
+
+#[test]
+fn a_block_comes_back_if_its_term_is_shown_only_after_it_was_deleted() {
+    let mut net = Net::new(4, 0, long);
+    let root = published(&mut net, [0, 1, 3]);
+    net.stop(2);
+    net.configure = only_slots_count;
+    net.cut(3);
+    net.stop(1);
+    net.nodes[1].disk = Default::default();
+    lower(&mut net, only_slots_count);
+    live(&mut net, 150);
+    assert!(!lists(&net, 1, root), "one peer's word is not enough");
+    net.nodes[3].is_cut_off = false;
+    assert!(net.run_until(60, |net| lists(net, 1, root)) && keeps_long(&net, 1, root));
+}
