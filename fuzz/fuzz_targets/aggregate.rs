@@ -5,7 +5,9 @@
 use std::sync::{Arc, LazyLock};
 
 use swell_fuzz::{BLOCKS, CHAIN, EPOCH, Edit, KEYS, VALIDATORS, edited};
-use swell_protocol::{Aggregate, AggregateCertificate, AnyCertificate, Entries, Entry, Epoch, Listed};
+use swell_protocol::{
+    Aggregate, AggregateCertificate, AnyCertificate, Entries, Entry, Epoch, Listed,
+};
 
 static GENUINE: LazyLock<(Epoch, AnyCertificate, Entry)> = LazyLock::new(|| {
     let keys = KEYS.iter().map(|key| (key.public(), key.bls().public()));
