@@ -72,7 +72,7 @@ impl Cx<'_> {
 
     /// Asks a linked validator what this key has signed, and for its grant.
     fn ask(&mut self, peer: PeerId, nonce: [u8; 16]) {
-        if let Some(claim) = self.claimant.on_ask(peer, self.members.slot()) {
+        if let Some(claim) = self.claimant.on_ask(peer, self.members) {
             self.send(peer, Signing::Claim { claim });
         }
         self.send(peer, Signing::Ask { nonce });

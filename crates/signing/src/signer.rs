@@ -1,6 +1,7 @@
 //! The signing rule, and the state of the process that applies it.
 
 mod election;
+mod stop;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -16,9 +17,10 @@ use swell_types::{
     Time,
 };
 
-use crate::grants::Grants;
+use self::election::Contact;
 use crate::grants::claimant::Claimant;
 use crate::grants::grantor::GrantNews;
+use crate::grants::{Grants, taken};
 use crate::inquiry::Inquiry;
 use crate::slots::{coming_turns, could_sign, is_guessed, near_turns};
 use crate::start::Start;
@@ -44,6 +46,7 @@ pub struct Signer {
     /// Present once this process has heard of a twin.
     heartbeat: Option<Heartbeat>,
     echoes: Echoes,
+    contact: Contact,
     claimant: Claimant,
     grants: Grants,
     start: Start,
@@ -65,7 +68,9 @@ enum State {
     Inquiring(Box<Inquiry>),
     /// Another process with this key signs.
     Standby { until: Time },
-    /// The node is no validator, or is stopping.
+    /// The process has given its key back. If it `is_final`, it knows of all that the key has signed.
+    Stopping { is_final: bool },
+    /// The node is no validator.
     Follower,
 }
 
@@ -105,6 +110,7 @@ impl Signer {
             ran_at: now,
             heartbeat: None,
             echoes: Echoes::default(),
+            contact: Contact::default(),
             claimant,
             grants: Grants::new(nonce),
             start: Start::new(now, members),
@@ -227,10 +233,13 @@ impl Signer {
 
     /// Takes every report of the live path.
     pub fn on_report(&mut self, now: Time, members: &Membership, report: &Report) {
-        if matches!(self.state, State::Follower) {
-            return;
+        match self.state {
+            State::Follower => return,
+            State::Stopping { is_final } => {
+                return self.on_last_report(now, members, report, is_final);
+            }
+            _ => self.wake(now, members),
         }
-        self.wake(now, members);
         match report {
             &Report::LinkUp(peer) if FollowerId::of(peer).is_none() => {
                 self.linked.insert(peer);
@@ -274,7 +283,14 @@ impl Signer {
             _ => {}
         }
         self.ran_at = now;
-        self.witness.grantor.set_authority(self.grants.authority(now, self.is_spare, members));
+    }
+
+    /// Must come before the witness answers anybody.
+    fn update_authority(&mut self, now: Time, members: &Membership) {
+        let has_asked = self.has_evidence(now);
+        let (grantor, role) = (&mut self.witness.grantor, self.claimant.role);
+        grantor.authority = self.grants.authority(now, role, has_asked, members);
+        grantor.has_twin = self.grants.has_twin(now, role);
     }
 
     fn inquire(&mut self, now: Time, members: &Membership) {
@@ -315,6 +331,14 @@ impl Signer {
         let can_be_freed = start.is_recent(members) && start.awaits_everybody();
         let cx = cx!(self, now, members);
         let grants = &mut self.grants;
+        let past = &mut cx.claimant.past;
+        let corrected = taken::corrected(past.taken, taken::present(members), members);
+        if (corrected != past.taken || past.held_in > Some(*members.live_slots().end()))
+            && !is_guessed(members)
+            && inquiry.supports_slot(&self.config.seed, members)
+        {
+            (past.taken, past.held_in) = (corrected, None);
+        }
         grants.update_voters(cx);
         let awaits_all = |&slot: &Slot| {
             !grants.leave_free(slot, false, members) && grants.leave_free(slot, true, members)
@@ -323,7 +347,7 @@ impl Signer {
         let turn = turn.or_else(|| coming_turns(members).next().filter(awaits_all));
         inquiry.review(cx, !self.witness.records.is_empty(), turn);
         start.review(inquiry, members);
-        grants.sampled.is_disk_stale = start.is_disk_stale();
+        grants.sampled.is_disk_stale = start.is_disk_stale() || cx.claimant.is_copy;
         if inquiry.has_quorum() {
             grants.sampled.on_quorum(now);
         }
@@ -343,6 +367,7 @@ impl Signer {
         self.witness.may_follow_twin = false;
         if inquiry.is_over() {
             self.is_spare = false;
+            cx.claimant.on_active();
             inquiry.start().into_iter().for_each(|start| self.witness.on_active(cx, start));
             cx.claimant.had_twin &=
                 inquiry.start().is_none() || !grants.leave_free(members.slot(), false, members);
@@ -350,11 +375,12 @@ impl Signer {
     }
 
     fn on_tick(&mut self, now: Time, members: &Membership, links: &Links) {
+        self.update_authority(now, members);
         self.witness.on_tick(cx!(self, now, members), links);
         self.review(now, members);
         if let State::Inquiring(inquiry) = &mut self.state {
             inquiry.reach_out(cx!(self, now, members), links, &mut self.rng);
-            self.grants.doubted_since = self.witness.grantor.doubted_since.take();
+            self.grants.refused_at = self.witness.grantor.refused_at;
             self.grants.on_tick(cx!(self, now, members), links, inquiry.start().is_some());
             if let Some(heartbeat) = &mut self.heartbeat {
                 heartbeat.on_tick(cx!(self, now, members), links, &mut self.rng);
@@ -363,17 +389,34 @@ impl Signer {
     }
 
     fn on_message(&mut self, now: Time, members: &Membership, peer: PeerId, message: &Signing) {
+        if matches!(message, Signing::Ask { .. }) {
+            self.update_authority(now, members);
+        }
         let (cx, missed) = (cx!(self, now, members), message.missed());
         match message {
             Signing::Ask { nonce } => self.witness.on_ask(cx, peer, *nonce),
             Signing::Claim { claim } => self.witness.grantor.on_claim(cx, peer, claim),
             Signing::Terms { terms } => {
-                if let Terms::Held { holder } = *terms {
-                    self.claimant.on_held(now, holder);
+                if let Terms::Held { holder, .. } = *terms {
+                    cx.claimant.on_held(now, holder);
                 }
-                self.grants.on_terms(now, members, peer, *terms);
+                self.grants.on_terms(cx, peer, *terms);
             }
-            Signing::Release { taken } => self.witness.grantor.on_release(cx, peer, *taken),
+            Signing::Release { release } => {
+                self.witness.grantor.on_release(members, peer, release);
+                self.witness.grantor.save(cx);
+            }
+            Signing::Released { release } => {
+                let known = &cx.claimant.past.released.0;
+                if release.past.released.0.first().is_some_and(|it| !known.contains(it))
+                    && release.is_signed_by(&cx.config.chain, &members.key())
+                {
+                    cx.claimant.learn(&release.past);
+                    self.grants.update_voters(cx);
+                }
+            }
+            Signing::Recall => self.grants.on_recall(cx, peer),
+            Signing::Return { .. } => {}
             Signing::AskFor { nonce, subject } => {
                 self.witness.on_ask_for(cx, peer, *subject, *nonce);
             }
@@ -398,9 +441,9 @@ impl Signer {
             }
             Signing::Answer { testimony } | Signing::GapAnswer { testimony, .. } => {
                 self.heartbeat.iter_mut().for_each(|it| it.on_answer(testimony.nonce));
-                self.claimant.on_answer(peer);
+                cx.claimant.on_answer(peer);
                 if matches!(self.state, State::Inquiring(_)) {
-                    self.grants.on_answer(now, members, peer, testimony);
+                    self.grants.on_answer(cx, peer, testimony);
                 }
                 if let State::Inquiring(inquiry) = &mut self.state
                     && inquiry.take_question(peer, peer, testimony.nonce)
@@ -482,15 +525,19 @@ impl Signer {
         self.config.has_had_peers |= held
             .any(|epoch| epoch.first_slot() <= members.slot() && members.count_others(epoch) > 0);
         self.witness.grantor.reached = self.witness.grantor.reached.max(members.slot());
-        self.witness.on_chain(cx!(self, now, members));
+        if matches!(self.state, State::Stopping { .. }) {
+            return;
+        }
         self.wake(now, members);
+        self.update_authority(now, members);
+        self.witness.on_chain(cx!(self, now, members));
         self.review(now, members);
     }
 
     /// An earlier process has been in this slot, and in no later one.
     pub fn on_reached(&mut self, slot: Slot) {
         self.witness.grantor.reached = self.witness.grantor.reached.max(slot);
-        self.witness.grantor.stopped_in = Some(self.witness.grantor.reached);
+        self.witness.grantor.stopped_in = self.witness.grantor.stopped_in.max(Some(slot));
     }
 
     /// Takes what peers have shown of this node's slot and validator set.
@@ -511,13 +558,17 @@ impl Signer {
         match news {
             GrantNews::Read(Some(file)) => {
                 self.claimant.on_read(file);
-                if self.claimant.is_copy {
+                let cx = cx!(self, now, members);
+                self.grants.update_voters(cx);
+                if self.claimant.is_copy && !file.is_final {
                     self.start.on_stale_disk();
                 }
                 self.start.follows_stop |= file.is_final;
                 self.witness.may_follow_twin = self.claimant.had_twin && !self.has_held_grants;
             }
+            _ if matches!(self.state, State::Stopping { .. }) => {}
             GrantNews::Saved | GrantNews::Failed => {
+                self.update_authority(now, members);
                 self.witness.answer_due(cx!(self, now, members))
             }
             GrantNews::Read(None) | GrantNews::Unread => {}
@@ -554,22 +605,6 @@ impl Signer {
     /// The spans that must be written if the process is to stop now.
     pub fn unsaved_spans(&self) -> Option<Vec<Span>> {
         self.witness.records.unsaved()
-    }
-
-    /// This process will sign nothing more. It gives its key back, unless the last one may have signed more than it knows of.
-    pub fn on_stopping(&mut self, now: Time, members: &Membership) {
-        let State::Inquiring(inquiry) = &self.state else { return };
-        let oldest = members.calendar().before(members.slot(), members.leeway() - 1);
-        let is_final = !self.start.withholds(oldest, inquiry, members, &self.config);
-        let cx = cx!(self, now, members);
-        cx.outputs.extend(self.witness.grantor.file(cx.claimant, is_final).map(Output::Grants));
-        let taken = cx.claimant.used(members.slot());
-        for &peer in &self.linked {
-            if is_final && !is_guessed(members) && cx.claimant.has_told(peer) {
-                cx.send(peer, Signing::Release { taken });
-            }
-        }
-        self.state = State::Follower;
     }
 
     /// The next thing to do.

@@ -8,9 +8,9 @@ pub(crate) fn is_guessed(members: &Membership) -> bool {
 }
 
 /// True if a slot that the chain is said to have reached must have been false. A chain that tells its slots may be replaying.
-pub(crate) fn is_false(slot: Slot, members: &Membership) -> bool {
+pub(crate) fn is_false(slot: Slot, current: Slot, members: &Membership) -> bool {
     let earliest = if members.follows_clock() { slot } else { members.calendar().oldest(slot) };
-    earliest > *members.live_slots().end()
+    earliest > *members.calendar().live(current).end()
 }
 
 /// True if a node in the slot `start`, or an earlier one, may have signed `slot`. A block can be signed

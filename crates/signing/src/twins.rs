@@ -33,9 +33,9 @@ pub(crate) const LEASE: Duration = Duration::from_secs(3);
 const HEARTBEAT_LEASE: Duration = Duration::from_millis(1250);
 /// So many links are asked at each tick.
 const HEARTBEAT_PEERS: usize = 2;
-/// A process that has yielded answers so many of a winner's beacons, and then one in every [`ECHO_INTERVAL`].
+/// A process that has yielded answers so many of a winner's beacons, and then one after each [`ECHO_GAP`].
 const FIRST_ECHOES: u32 = 4;
-const ECHO_INTERVAL: u32 = 16;
+const ECHO_GAP: Duration = Duration::from_secs(1);
 
 /// Shows a process that knows of a twin that its peers can still hear it.
 #[derive(Clone, Debug)]
@@ -76,15 +76,17 @@ impl Heartbeat {
 pub(crate) struct Echoes {
     winner: [u8; 16],
     count: u32,
+    due_at: Time,
 }
 
 impl Echoes {
     /// True for the first few beacons of each winner, and for some later ones.
-    pub fn take(&mut self, winner: [u8; 16]) -> bool {
+    pub fn take(&mut self, now: Time, winner: [u8; 16]) -> bool {
         let count = if winner == self.winner { self.count.saturating_add(1) } else { 1 };
-        *self = Self { winner, count };
         // Any of them may be lost, and the peers' allowances do not pay for a reply to each.
-        count <= FIRST_ECHOES || count.is_multiple_of(ECHO_INTERVAL)
+        let is_due = count <= FIRST_ECHOES || self.due_at <= now;
+        *self = Self { winner, count, due_at: if is_due { now + ECHO_GAP } else { self.due_at } };
+        is_due
     }
 }
 

@@ -71,7 +71,9 @@ impl Witness {
         if nonce == VOTE_NONCE && !cx.members.follows_clock() {
             self.voted_in.insert(peer, cx.members.slot());
         }
-        if let Some(terms) = self.grantor.on_ask(cx, peer, nonce) {
+        let terms = self.grantor.on_ask(cx, peer, nonce);
+        self.grantor.pass_release(cx, peer);
+        if let Some(terms) = terms {
             self.answer(cx, peer, nonce, terms);
         }
         self.grantor.save(cx);

@@ -60,6 +60,10 @@ pub struct Config {
     pub directory: Place,
     /// That directory, by a name that outlasts a reboot. By default every directory has the same.
     pub origin: Place,
+    /// The signing guard's file, likewise.
+    pub guard: Place,
+    /// This machine and its present boot, if the machine has a name that its clones lack.
+    pub host: Option<(Place, Place)>,
     /// True if a validator set that has begun, even one that has expired, has another validator.
     pub has_had_peers: bool,
     /// The keys of a follower's upstreams. Upstream `i` is `PeerId(i)`. A validator has none.
@@ -95,6 +99,8 @@ impl Config {
             socket: place,
             directory: place,
             origin: Place::default(),
+            guard: Place::default(),
+            host: None,
             has_had_peers: false,
             upstreams: Vec::new(),
             seed,

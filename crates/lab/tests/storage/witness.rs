@@ -46,6 +46,7 @@ fn grants_that_were_called_saved_outlast_any_two_power_cuts() {
         origin: [0; 4],
         is_final: false,
         grants: List(Vec::new()),
+        annex: Default::default(),
     };
     for (cuts, seed) in (0..64).flat_map(|it| (0..4).map(move |seed| ([it / 8, it % 8], seed))) {
         let (medium, mut saved) = (MemoryDisk::default(), 0);

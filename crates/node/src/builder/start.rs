@@ -45,6 +45,8 @@ impl Builder {
         let (local_addr, max_block_bytes) = (socket.local_addr(), config.max_block_bytes);
         config.socket = places::of_socket(local_addr);
         config.origin = places::origin(&self.data_dir);
+        config.guard = places::origin(&self.data_dir.join("guard"));
+        config.host = places::host();
         config.directory = places::of_directory(&self.data_dir);
         let settings = Settings::of(&config, self.genesis_unix_ms);
         let clients = Clients::new(calendar);

@@ -57,6 +57,9 @@ const DUE: Duration = Duration::from_secs(2);
 /// How often a stopping node looks whether the disk's last work is done.
 const STOP_POLL: Duration = Duration::from_millis(2);
 
+/// How long a stopping node waits to get its grants back. One that does not come stays in force.
+const RECALL_PATIENCE: Duration = Duration::from_millis(400);
+
 pub struct Driver {
     pub engine: Box<dyn Engine>,
     pub transport: Transport,
@@ -99,10 +102,17 @@ impl Driver {
             }
         }
         self.now = self.clock.now();
+        turn::stop(&mut self);
+        let end = self.now.real + RECALL_PATIENCE;
+        while self.swarm().awaits_returns() && self.now.real < end {
+            self.transport.socket().flush(self.now.real);
+            std::thread::sleep(STOP_POLL);
+            self.now = self.clock.now();
+            turn::exchange(&mut self);
+        }
         if let Some(spans) = self.swarm().unsaved_spans() {
             self.store().witness(spans);
         }
-        turn::stop(&mut self);
         self.disk.submit(self.now.time, DiskJob::Age(Duration::ZERO));
         self.transport.close_all(self.now);
         let mut store = self.disk.store().clone();

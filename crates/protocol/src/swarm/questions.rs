@@ -158,6 +158,11 @@ impl Swarm {
             && self.may_name_proposer(slot, self.key()).is_ok()
     }
 
+    /// True while a process that stops has yet to get some of its grants back.
+    pub fn awaits_returns(&self) -> bool {
+        self.signer.awaits_returns()
+    }
+
     /// The spans of validators' signatures that the disk must be given if the process is to stop now.
     pub fn unsaved_spans(&self) -> Option<Vec<swell_types::Span>> {
         self.signer.unsaved_spans()

@@ -4,21 +4,37 @@ use std::collections::BTreeSet;
 
 use swell_types::wire::List;
 use swell_types::wire::grants::{
-    Claim, GrantFile, Holder, Lease, MAX_ANCESTORS, Place, ProcessId, Taken,
+    Claim, GrantFile, Holder, Lease, MAX_ANCESTORS, MAX_RELEASED, Past, Place, ProcessId, Role,
+    Taken,
 };
-use swell_types::{Config, PeerId, Slot, Time};
+use swell_types::{Config, Membership, PeerId, Slot, Time};
+
+use super::taken;
+use crate::slots::{could_sign, is_false, is_guessed};
+
+/// It changes whenever the disk must be told of the claimant.
+pub(crate) type Version = (usize, u8, bool, Role, Taken, Option<ProcessId>, Option<u32>);
 
 #[derive(Clone, Debug)]
 pub(crate) struct Claimant {
     pub holder: Holder,
     directory: Place,
     pub origin: Place,
+    pub guard: Place,
+    pub host: Option<(Place, Place)>,
+    pub role: Role,
+    /// This process never signs what its past has taken.
+    pub past: Past,
+    /// The first told slot for which this process has had the key.
+    first_held_in: Option<Slot>,
     /// The earlier processes of this disk, newest first. The guard has what they signed, so this one is their *heir*.
     ancestors: Vec<(ProcessId, Place)>,
     /// So many of the last processes, this one included, have had no answer.
     pub unheard: u8,
-    /// True if the disk is a copy of a running or crashed node's files.
+    /// True if the disk is a copy. It inherits nothing, since the original may have gone on.
     pub is_copy: bool,
+    /// The original's processes, if they had stopped before the copy was made.
+    copied: Vec<ProcessId>,
     /// True if it has ever had an ancestor.
     is_heir: bool,
     /// True once this process has proof of a living twin.
@@ -45,6 +61,12 @@ impl Claimant {
             holder: Holder { process, socket: config.socket },
             directory: config.directory,
             origin: config.origin,
+            guard: config.guard,
+            host: config.host,
+            role: Role::New,
+            past: Past::default(),
+            first_held_in: None,
+            copied: Vec::new(),
             ancestors: Vec::new(),
             unheard: 1,
             is_copy: false,
@@ -62,26 +84,85 @@ impl Claimant {
 
     /// Takes the disk's file, unless this process has written that.
     pub fn on_read(&mut self, file: &GrantFile) {
-        if file.processes.0.iter().all(|it| it.0 != self.holder.process) {
-            (self.ancestors, self.had_twin) = (file.processes.0.clone(), file.has_twin);
-            self.is_heir = true;
-            // The guard of a copy lacks what its process signed afterwards.
-            self.is_copy = file.origin != self.origin && !file.is_final;
-            if self.is_copy {
-                self.ancestors.clear();
-            }
-            let mut unheard = usize::from(file.unheard).min(self.ancestors.len());
-            if self.ancestors.len() == MAX_ANCESTORS && unheard > 1 {
-                unheard -= 1;
-                self.ancestors.remove(unheard);
-            }
-            self.unheard = unheard as u8 + 1;
-            // A directory may be moved once its process has stopped.
-            if let Some((_, directory)) = self.ancestors.first_mut().filter(|_| file.is_final) {
-                *directory = self.directory;
-            }
-            self.told.clear();
+        if file.processes.0.iter().any(|it| it.0 == self.holder.process) {
+            return;
         }
+        let annex = file.annex.0.as_ref();
+        (self.ancestors, self.had_twin) = (file.processes.0.clone(), file.has_twin);
+        self.is_heir = true;
+        self.told.clear();
+        let hosts = annex.and_then(|it| it.host).zip(self.host);
+        let has_rebooted = hosts.is_some_and(|(then, now)| then.0 == now.0 && then.1 != now.1);
+        let ended_in =
+            self.ancestors.first().map(|it| it.1).filter(|_| file.is_final || has_rebooted);
+        for (_, directory) in self.ancestors.iter_mut().filter(|it| Some(it.1) == ended_in) {
+            *directory = self.directory;
+        }
+        self.is_copy = file.origin != self.origin || annex.is_some_and(|it| it.guard != self.guard);
+        if self.is_copy {
+            self.copied = self.ended_ancestors().filter(|_| file.is_final).collect();
+            self.ancestors.clear();
+        } else if let Some(annex) = annex {
+            self.role = if self.role == Role::New { annex.role } else { self.role };
+            self.learn(&annex.past);
+        } else {
+            self.role = Role::Active;
+        }
+        let mut unheard = usize::from(file.unheard).min(self.ancestors.len());
+        if self.ancestors.len() == MAX_ANCESTORS && unheard > 1 {
+            unheard -= 1;
+            self.ancestors.remove(unheard);
+        }
+        self.unheard = unheard as u8 + 1;
+    }
+
+    /// This process has the directory's lock.
+    fn ended_ancestors(&self) -> impl Iterator<Item = ProcessId> {
+        self.ancestors.iter().filter(|it| it.1 == self.directory).map(|it| it.0)
+    }
+
+    /// Adds what another process of this key has known.
+    pub fn learn(&mut self, other: &Past) {
+        let earlier = self.past.released.0.iter().filter(|it| !other.released.0.contains(it));
+        let released = other.released.0.iter().chain(earlier).copied().take(MAX_RELEASED);
+        self.past = Past {
+            released: List(released.collect()),
+            held_in: self.past.held_in.max(other.held_in),
+            taken: taken::union(self.past.taken, other.taken),
+        };
+    }
+
+    /// The past of the next process, if this one stops now.
+    pub fn legacy(&self, members: &Membership) -> Past {
+        let own = [self.holder.process].into_iter().chain(self.ended_ancestors());
+        let released = own.chain(self.past.released.0.iter().copied()).take(MAX_RELEASED);
+        let taken = taken::union(self.past.taken, self.used(members));
+        Past { released: List(released.collect()), held_in: self.past.held_in, taken }
+    }
+
+    /// A quorum grants this process a told slot, which is the current one.
+    pub fn on_holding(&mut self, slot: Slot) {
+        self.first_held_in.get_or_insert(slot);
+        self.past.held_in = Some(slot);
+    }
+
+    /// No other process has the key.
+    pub fn on_active(&mut self) {
+        if self.role != Role::Sole {
+            self.role = Role::Active;
+        }
+    }
+
+    /// Only a successor needs its slot on disk, and that for the voters that left about when it came. So the
+    /// slot is written at doubling intervals.
+    pub fn version(&self) -> Version {
+        let Past { held_in, taken, .. } = self.past;
+        let released = self.past.released.0.first().copied();
+        let held_for =
+            held_in.zip(self.first_held_in).and_then(|(last, first)| last.checked_sub(first));
+        let held_for = held_for.filter(|_| released.is_some() || taken != Taken::default());
+        let doublings = held_for.and_then(Slot::checked_ilog2);
+        (self.ancestors.len(), self.unheard, self.has_twin(), self.role, taken, released, doublings)
     }
 
     pub fn has_twin(&self) -> bool {
@@ -118,10 +199,18 @@ impl Claimant {
         }
     }
 
-    /// What this process and its ancestors may have signed, now that the chain is in `slot`.
-    pub fn used(&self, slot: Slot) -> Taken {
-        let early_in = (self.last_used > Some(slot)).then_some(slot);
-        Taken { until: self.last_used.min(Some(slot)), early_in, lost_in: None }
+    /// What this process and its ancestors may have signed, but for false slots. A block for a later height leaves
+    /// the rounds before it free.
+    pub fn used(&self, members: &Membership) -> Taken {
+        let present = taken::present(members);
+        let is_early = self.last_used.is_some_and(|last| {
+            last > present
+                && (could_sign(present, last, members) || is_false(last, present, members))
+        });
+        match is_early {
+            true => Taken { early_in: Some(present), ..Taken::default() },
+            false => Taken { until: self.last_used, ..Taken::default() },
+        }
     }
 
     pub fn lease(&self) -> Lease {
@@ -152,22 +241,26 @@ impl Claimant {
     }
 
     /// Notes a question, and gives the claim that must precede it. The nonce says all there is to say of a first process.
-    pub fn on_ask(&mut self, peer: PeerId, slot: Slot) -> Option<Claim> {
+    pub fn on_ask(&mut self, peer: PeerId, members: &Membership) -> Option<Claim> {
         self.open.insert(peer);
-        let has_news = self.told.insert(peer) && (self.needs_votes || self.is_heir);
-        has_news.then(|| self.claim(peer, slot, false))
+        let is_first = !self.needs_votes && !self.is_heir && self.past.taken == Taken::default();
+        (self.told.insert(peer) && !is_first).then(|| self.claim(peer, members, false))
     }
 
     /// The claim to send to `peer`.
-    pub fn claim(&mut self, peer: PeerId, slot: Slot, has_won: bool) -> Claim {
+    pub fn claim(&mut self, peer: PeerId, members: &Membership, has_won: bool) -> Claim {
         self.told.insert(peer);
-        // This process has the directory's lock.
         let ancestors = self.ancestors.iter().map(|&(id, place)| (id, place == self.directory));
+        let ancestors = ancestors.chain(self.copied.iter().map(|&id| (id, true)));
         let ended = self.ended.filter(|&id| self.awaited.is_some_and(|it| it.0.process == id));
         Claim {
             holder: self.holder,
-            slot,
-            ancestors: List(ancestors.collect()),
+            slot: members.slot(),
+            is_slot_known: !is_guessed(members),
+            role: self.role,
+            ancestors: List(ancestors.take(MAX_ANCESTORS).collect()),
+            is_copy: !self.copied.is_empty(),
+            past: self.past.clone(),
             needs_votes: self.needs_votes,
             last_used: self.last_used,
             twin: ended.map(|it| (it, Lease::Used)).or(self.twin),

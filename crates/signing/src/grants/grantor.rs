@@ -1,28 +1,21 @@
 //! Grants each other validator's key to one process at a time, and syncs that before it says so.
 //!
-//! | the key goes to | once the last holder's lease is over? | and not for |
-//! |---|---|---|
-//! | an heir on the holder's socket or directory | no, the holder has ended | |
-//! | another heir, which may be a copy | yes | by the clock, what the holder could sign |
-//! | another process on the holder's socket | no, the holder has ended | what it could sign, until all witnesses answer |
-//! | any other process | yes | what the holder could sign |
-//!
-//! A holder that needs votes has no lease, since it can sign only what it has been given. One that stops cleanly
-//! gives the key back, and says what it has signed.
+//! [`tenure`](super::tenure) has the rules. A validator also keeps each key's last [`Release`], for its next process.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use swell_types::wire::List;
 use swell_types::wire::grants::{
-    Claim, Grant, GrantFile, Holder, Lease, MAX_GRANTS, Rival, Taken, Terms,
+    Annex, Claim, GrantFile, Holder, MAX_GRANTS, Past, Release, Rival, Role, Taken, Terms, Trailing,
 };
-use swell_types::{PeerId, PublicKey, Slot, Time};
+use swell_types::wire::signing::Signing;
+use swell_types::{Membership, PeerId, PublicKey, Slot, Time};
 
-use super::authority::{Authority, DOUBT_PATIENCE};
-use super::claimant::Claimant;
+use super::authority::Authority;
+use super::claimant::{Claimant, Version};
+use super::tenure::{Case, Tenure};
 use super::{REVOCATION, taken};
-use crate::slots::could_sign;
 use crate::{Cx, Output};
 
 /// An answer waits this long for the disk. It then goes with no grant, since its evidence is needed too.
@@ -50,22 +43,27 @@ pub(crate) struct Grantor {
     pub reached: Slot,
     /// The highest slot of earlier processes.
     pub stopped_in: Option<Slot>,
-    authority: Authority,
-    /// When the last claim came that has been refused for want of authority.
-    pub doubted_since: Option<Time>,
-    /// The first and the last refusal of a run.
-    refusals: Option<[Time; 2]>,
-    grants: BTreeMap<PublicKey, Grant>,
+    pub authority: Authority,
+    /// True if another process with this node's key may be running.
+    pub has_twin: bool,
+    /// When a claim was last refused for want of authority.
+    pub refused_at: Option<Time>,
+    grants: BTreeMap<PublicKey, Tenure>,
+    releases: BTreeMap<PublicKey, Release>,
     /// When each key's holder last had a link here.
     left_at: BTreeMap<PublicKey, Time>,
     askers: BTreeMap<PeerId, Asker>,
+    /// The links that have brought a release.
+    stopped: BTreeSet<PeerId>,
+    /// The links whose grants this node has recalled, and has yet to get back.
+    recalled: BTreeSet<PeerId>,
     is_unread: bool,
     is_failing: bool,
     /// The keys whose grants have changed since the disk was last given the file, and those in the file that it is writing.
     unsaved: BTreeSet<PublicKey>,
     saving: Option<BTreeSet<PublicKey>>,
-    /// What that file said of this disk: its number of processes, how many were unheard, and whether there is a twin.
-    saved_claimant: Option<(usize, u8, bool)>,
+    /// What that file said of this disk.
+    saved_claimant: Option<Version>,
 }
 
 /// The process at the other end of a link.
@@ -76,6 +74,8 @@ struct Asker {
     since: Time,
     /// True once it has been told of a grant on this link.
     is_granted: bool,
+    /// True once it has been sent its key's last release.
+    has_release: bool,
     /// The nonces of the questions that wait for the disk, with their times.
     waiting: Vec<([u8; 16], Time)>,
 }
@@ -85,32 +85,43 @@ impl Grantor {
         Self { started_at: now, ..Self::default() }
     }
 
-    pub fn set_authority(&mut self, authority: Authority) {
-        self.authority = authority;
-        self.refusals.take_if(|_| authority > Authority::InDoubt);
-    }
-
     pub fn on_news(&mut self, news: &GrantNews) {
         match news {
             GrantNews::Unread => self.is_unread = true,
             GrantNews::Read(file) => {
                 self.is_unread = false;
-                for &(key, grant) in file.iter().flat_map(|it| &it.grants.0) {
-                    if self.grants.len() < MAX_GRANTS && !self.grants.contains_key(&key) {
-                        self.grants.insert(key, grant);
-                        self.saved_claimant = None;
-                    }
-                }
+                file.iter().for_each(|file| self.on_read(file));
             }
             GrantNews::Saved => (self.saving, self.is_failing) = (None, false),
             GrantNews::Failed => self.is_failing = true,
         }
     }
 
+    fn on_read(&mut self, file: &GrantFile) {
+        let annex = file.annex.0.as_ref();
+        for (index, &(key, grant)) in file.grants.0.iter().enumerate() {
+            if self.grants.len() < MAX_GRANTS && !self.grants.contains_key(&key) {
+                let succession = annex.and_then(|it| it.successions.0.get(index).copied());
+                self.grants.insert(key, Tenure::read(grant, succession.unwrap_or_default()));
+                self.saved_claimant = None;
+            }
+        }
+        for (key, release) in annex.iter().flat_map(|it| &it.releases.0) {
+            if self.releases.len() < MAX_GRANTS {
+                self.releases.entry(*key).or_insert_with(|| release.clone());
+            }
+        }
+    }
+
     /// A link has begun or ended.
     pub fn on_link(&mut self, now: Time, peer: PeerId) {
+        self.stopped.remove(&peer);
+        self.recalled.remove(&peer);
         if let Some(asker) = self.askers.remove(&peer).filter(|it| it.is_granted) {
             self.left_at.insert(asker.key, now);
+            self.grants
+                .entry(asker.key)
+                .and_modify(|it| it.heard_in = it.heard_in.max(self.reached));
         }
     }
 
@@ -122,6 +133,7 @@ impl Grantor {
             claim: claim.clone(),
             since: cx.now,
             is_granted: false,
+            has_release: false,
             waiting: Vec::new(),
         };
         let asker = self.askers.entry(peer).or_insert_with(new);
@@ -130,14 +142,46 @@ impl Grantor {
         }
     }
 
-    pub fn on_release(&mut self, cx: &mut Cx, peer: PeerId, taken: Taken) {
-        if let Some(Asker { key, claim, .. }) = self.askers.get(&peer)
-            && let Some(grant) = self.grants.get_mut(key)
-            && (grant.holder, grant.released) == (claim.holder, None)
+    /// The link shows who has sent it, so only the next process checks the signature.
+    pub fn on_release(&mut self, members: &Membership, peer: PeerId, release: &Release) {
+        self.recalled.remove(&peer);
+        if let Some(key) = members.key_of(peer)
+            && self.releases.len() < MAX_GRANTS
+            && self.stopped.insert(peer)
         {
-            grant.released = Some(taken);
-            self.unsaved.insert(*key);
-            self.save(cx);
+            self.releases.insert(key, release.clone());
+            self.unsaved.insert(key);
+        }
+    }
+
+    /// Passes a key's last release to a process that lacks it.
+    pub fn pass_release(&mut self, cx: &mut Cx, peer: PeerId) {
+        if let Some(Asker { key, claim, has_release, .. }) = self.askers.get_mut(&peer)
+            && let Some(release) = self.releases.get(key)
+            && let Some(last) = release.past.released.0.first()
+            && !claim.past.released.0.contains(last)
+            && !std::mem::replace(has_release, true)
+        {
+            cx.send(peer, Signing::Released { release: release.clone() });
+        }
+    }
+
+    /// This node stops. It asks for its grants back, so that it need not guess what was signed in its absence.
+    pub fn recall(&mut self, cx: &mut Cx) {
+        let holders = self.askers.iter().filter(|it| it.1.is_granted).map(|it| *it.0);
+        self.recalled = holders.filter(|it| !self.stopped.contains(it)).collect();
+        self.recalled.iter().for_each(|&peer| cx.send(peer, Signing::Recall));
+    }
+
+    pub fn awaits_returns(&self) -> bool {
+        !self.recalled.is_empty()
+    }
+
+    pub fn on_return(&mut self, peer: PeerId, taken: Taken) {
+        if self.recalled.remove(&peer)
+            && let Some(tenure) = self.askers.get(&peer).and_then(|it| self.grants.get_mut(&it.key))
+        {
+            tenure.returned = Some(taken);
         }
     }
 
@@ -174,45 +218,50 @@ impl Grantor {
         if self.is_unread || (last.is_none() && self.grants.len() == MAX_GRANTS) {
             return Some(Terms::Unsaved);
         }
-        let left_at = self.left_at.get(key).copied().unwrap_or(self.started_at);
-        let claimed_in = taken::present(cx.members).max(self.reached).max(claim.slot);
-        // The asker's disk has signed since this node was last up, and so since the holder on its socket ended.
-        let is_outdated = !self.left_at.contains_key(key)
-            && last.is_some_and(|it| it.holder.socket == claim.holder.socket)
-            && claim
-                .last_used
-                .zip(self.stopped_in)
-                .is_some_and(|(used, stop)| !could_sign(stop, used, cx.members));
-        let claimed_in = self.stopped_in.filter(|_| is_outdated).unwrap_or(claimed_in);
-        let may_have_lease = cx.now - left_at < REVOCATION;
-        let Some(grant) = next_grant(cx, last, claim, claimed_in, may_have_lease) else {
-            return last.map(|it| Terms::Held { holder: it.holder });
+        let left_at = self.left_at.get(key).copied();
+        let stopped_in = self.stopped_in.unwrap_or(self.reached);
+        let left_in = last.map_or(0, |it| it.heard_in).max(left_at.map_or(stopped_in, |_| 0));
+        let case = Case {
+            members: cx.members,
+            claim,
+            released: self.releases.get(key).map(|it| &it.past),
+            reached: self.reached,
+            left_in,
+            may_have_lease: cx.now - left_at.unwrap_or(self.started_at) < REVOCATION,
         };
-        let is_moved = last.is_some_and(|it| it.holder.socket != grant.holder.socket);
-        let needed = match grant.rival != Rival::None && is_moved {
+        let next = case.next(last);
+        let rival = next.map_or(Rival::Lease, |it| taken::rival(&it.offer));
+        let is_moved = last.is_some_and(|it| it.holder.socket != claim.holder.socket);
+        let needed = match next.is_some() && rival != Rival::None && is_moved {
             true => Authority::AsOf(*since),
             false if claim.needs_votes || claim.had_twin => Authority::AsOf(Time::ZERO),
-            false => Authority::InDoubt,
+            // A spare does not know to whom its twin has granted the key.
+            false if claim.role == Role::New && self.has_twin => Authority::InDoubt,
+            false => Authority::Spare,
         };
-        let is_patient = self.refusals.is_none_or(|[first, last]| last - first < DOUBT_PATIENCE);
-        if self.authority < needed && is_patient {
-            // An earlier partition's refusals do not count towards this one's.
-            let run = self.refusals.filter(|&[_, last]| cx.now - last < REVOCATION);
-            self.refusals = Some([run.map_or(cx.now, |[first, _]| first), cx.now]);
-            self.doubted_since = self.doubted_since.max(Some(*since));
+        if self.authority < needed {
+            self.refused_at = Some(cx.now);
             let is_spare = self.authority == Authority::Spare;
             return Some(if is_spare { Terms::Spare } else { Terms::InDoubt });
         }
-        if self.grants.insert(*key, grant) != Some(grant) {
+        let Some(mut tenure) = next else {
+            return last.map(|it| Terms::Held { holder: it.holder, left_in });
+        };
+        if next != last {
             self.unsaved.insert(*key);
         }
-        // Once a process is the holder, all changes only loosen the grant, and may be forgotten.
+        tenure.heard_in = tenure.heard_in.max(claim.slot);
+        self.grants.insert(*key, tenure);
+        let stopped = case.released.and_then(|it| it.released.0.first());
+        if !claim.is_copy && claim.ancestors.0.iter().any(|it| Some(&it.0) == stopped) {
+            self.releases.remove(key);
+        }
+        // Once a link has had the grant, what the disk has is safe, and later changes may be forgotten.
         *is_granted |= !self.saving.iter().chain([&self.unsaved]).any(|it| it.contains(key));
         // A full disk must not stop its peers. It grants a key that has no twin from memory, as if the disk were then lost.
-        *is_granted |=
-            self.is_failing && grant.rival <= Rival::Replaced && needed == Authority::InDoubt;
-        let Grant { taken, rival, .. } = grant;
-        Some(if *is_granted { Terms::Granted { taken, rival } } else { Terms::Unsaved })
+        *is_granted |= self.is_failing && rival <= Rival::Replaced && needed <= Authority::InDoubt;
+        let granted = Terms::Granted { offer: tenure.offer, has_twin: self.has_twin };
+        Some(if *is_granted { granted } else { Terms::Unsaved })
     }
 
     /// Gives the disk the file, if that has changed and the last is synced.
@@ -220,11 +269,8 @@ impl Grantor {
         if self.is_unread || self.saving.is_some() {
             return;
         }
-        let claimant =
-            Some((cx.claimant.processes().len(), cx.claimant.unheard, cx.claimant.has_twin()));
-        if std::mem::replace(&mut self.saved_claimant, claimant) == claimant
-            && self.unsaved.is_empty()
-        {
+        let version = cx.claimant.version();
+        if self.saved_claimant.replace(version) == Some(version) && self.unsaved.is_empty() {
             return;
         }
         // The sets of some keys may yet be given.
@@ -232,6 +278,7 @@ impl Grantor {
             let held = BTreeSet::from_iter(cx.members.held_keys());
             let linked = BTreeSet::from_iter(self.askers.values().map(|it| it.key));
             self.grants.retain(|key, _| held.contains(key) || linked.contains(key));
+            self.releases.retain(|key, _| held.contains(key) || linked.contains(key));
             self.left_at.retain(|key, _| self.grants.contains_key(key));
         }
         self.saving = Some(std::mem::take(&mut self.unsaved));
@@ -240,19 +287,25 @@ impl Grantor {
 
     /// What the disk should have, unless it has more that is unread.
     pub fn file(&self, claimant: &Claimant, is_final: bool) -> Option<Box<GrantFile>> {
-        let (processes, has_twin) = (List(claimant.processes()), claimant.has_twin());
-        let grants = List(self.grants.iter().map(|(&key, &grant)| (key, grant)).collect());
-        (!self.is_unread).then(|| {
-            GrantFile {
-                origin: claimant.origin,
-                unheard: claimant.unheard,
-                processes,
-                has_twin,
-                is_final,
-                grants,
-            }
-            .into()
-        })
+        let (grants, successions): (Vec<_>, _) = self.grants.values().map(Tenure::stored).unzip();
+        let annex = Annex {
+            guard: claimant.guard,
+            host: claimant.host,
+            role: claimant.role,
+            past: claimant.past.clone(),
+            successions: List(successions),
+            releases: List(self.releases.clone().into_iter().collect()),
+        };
+        let file = GrantFile {
+            origin: claimant.origin,
+            unheard: claimant.unheard,
+            processes: List(claimant.processes()),
+            has_twin: claimant.has_twin(),
+            is_final,
+            grants: List(self.grants.keys().copied().zip(grants).collect()),
+            annex: Trailing(Some(annex)),
+        };
+        (!self.is_unread).then(|| file.into())
     }
 }
 
@@ -261,80 +314,15 @@ fn first_claim(holder: Holder) -> Claim {
     Claim {
         holder,
         slot: 0,
+        is_slot_known: false,
+        role: Role::New,
+        is_copy: false,
+        past: Past::default(),
         ancestors: List(Vec::new()),
         needs_votes: false,
         last_used: None,
         twin: None,
         had_twin: false,
         has_won: false,
-    }
-}
-
-/// The grant that a claim gets after the `last`, unless it must wait for a holder that `may_have_lease`.
-fn next_grant(
-    cx: &Cx,
-    last: Option<Grant>,
-    claim: &Claim,
-    claimed_in: Slot,
-    may_have_lease: bool,
-) -> Option<Grant> {
-    let new = |taken, rival| Grant {
-        holder: claim.holder,
-        before_votes: None,
-        released: None,
-        taken,
-        rival,
-    };
-    let mut grant = match last {
-        Some(last) if last.holder == claim.holder => last,
-        Some(last) => {
-            let ancestor = claim.ancestors.0.iter().find(|it| it.0 == last.holder.process);
-            let has_ended = last.released.is_some()
-                || last.holder.socket == claim.holder.socket
-                || ancestor.is_some_and(|it| it.1);
-            let said = claim.twin.filter(|it| it.0 == last.holder.process).map(|it| it.1);
-            let lease = last.before_votes.map(|_| Lease::Used).or(said).unwrap_or(Lease::Kept);
-            let rival = match (has_ended, lease) {
-                (false, Lease::Kept) if may_have_lease => return None,
-                // Its host has most likely lost power.
-                (false, Lease::Kept) if ancestor.is_some() => Rival::None,
-                (false, Lease::Kept) => Rival::Lease,
-                (true, _) if ancestor.is_some() => Rival::None,
-                (true, Lease::Kept) if last.holder.socket == claim.holder.socket => Rival::Replaced,
-                (true, _) if last.released.is_some() => Rival::Stopped,
-                _ => Rival::Votes,
-            };
-            let is_inherited = ancestor.is_some() && (has_ended || !cx.members.follows_clock());
-            let more = match is_inherited || lease == Lease::Unused {
-                true => Taken::default(),
-                false => last.released.unwrap_or_else(|| taken_by(cx, last, claim, claimed_in)),
-            };
-            new(taken::union(last.taken, more), last.rival.max(rival))
-        }
-        // This node may have lost its disk.
-        None if claim.had_twin => new(Taken::default(), Rival::Votes),
-        None => new(Taken::default(), Rival::None),
-    };
-    if claim.needs_votes {
-        let (until, early_in) =
-            (Some(claim.slot), (claim.last_used > Some(claim.slot)).then_some(claim.slot));
-        grant.before_votes.get_or_insert(Taken { until, early_in, lost_in: None });
-    }
-    if claim.has_won {
-        grant.rival = Rival::None;
-    }
-    grant.taken = taken::corrected(grant.taken, cx.members);
-    Some(grant)
-}
-
-/// What the `last` holder may have signed by the slot of another's claim.
-fn taken_by(cx: &Cx, last: Grant, claim: &Claim, claimed_in: Slot) -> Taken {
-    let (present, none) = (Some(claimed_in), Taken::default());
-    match last.before_votes {
-        _ if last.holder.socket == claim.holder.socket => Taken { lost_in: present, ..none },
-        Some(before) if !cx.members.follows_clock() => {
-            taken::union(before, Taken { until: present, ..none })
-        }
-        _ => Taken { early_in: present, ..none },
     }
 }

@@ -1,7 +1,7 @@
 //! The right to sign: a process has it only while a quorum has synced its grant of the key to that process.
 //!
 //! Every answer on a link is a grant, unless [`Terms`] precede it. A validator grants a key to one process at a time,
-//! and tells each which slots the earlier ones may have signed: see [`grantor`]. Two quorums share a validator,
+//! and tells each which slots the earlier ones may have signed: see [`taken`]. Two quorums share a validator,
 //! so no slot is open to two processes.
 //!
 //! A grant names no last slot, so that no block waits for one. It is a *lease* instead, which every packet on its link
@@ -11,7 +11,8 @@ pub(crate) mod authority;
 pub(crate) mod claimant;
 pub(crate) mod grantor;
 mod sampled;
-mod taken;
+pub(crate) mod taken;
+mod tenure;
 pub(crate) mod voters;
 pub(crate) mod votes;
 
@@ -20,7 +21,7 @@ use std::time::Duration;
 
 use swell_types::membership::Turn;
 use swell_types::seam::{Command, Links};
-use swell_types::wire::grants::{Rival, Taken, Terms};
+use swell_types::wire::grants::{Offer, Rival, Role, Taken, Terms};
 use swell_types::wire::signing::{Signing, Testimony};
 use swell_types::{Membership, PeerId, Slot, Time, quorum};
 
@@ -29,7 +30,7 @@ use self::sampled::Sampled;
 use self::voters::Voters;
 use self::votes::{VOTE_NONCE, Votes};
 use crate::Cx;
-use crate::slots::near_turns;
+use crate::slots::{is_false, is_guessed, near_turns};
 
 /// A grant lasts for this long after the last packet on its link. An idle link has one in 12 s.
 pub const LEASE: Duration = Duration::from_secs(20);
@@ -58,14 +59,16 @@ pub(crate) struct Grants {
     terms: BTreeMap<PeerId, Terms>,
     /// Only an answer with this nonce begins a lease. Any other may have waited out a pause.
     nonce: [u8; 16],
+    /// What the claimant's past has taken.
+    floor: Taken,
     needs_votes: bool,
     /// True if this process or the last has had a twin.
     needs_voters: bool,
     votes: Votes,
     pub sampled: Sampled,
     pub support: Support,
-    /// A claim that came at this time waits until this process has heard its own voters again.
-    pub doubted_since: Option<Time>,
+    /// When this process last refused a claim for want of authority. It then asks its own voters again.
+    pub refused_at: Option<Time>,
     /// Since when this process has needed votes, and has not had them.
     short_since: Option<Time>,
     /// When each validator was last asked or dialled.
@@ -74,8 +77,9 @@ pub(crate) struct Grants {
 
 #[derive(Clone, Copy, Debug)]
 struct Held {
-    taken: Taken,
-    rival: Rival,
+    offer: Offer,
+    /// True until the validator has heard that this process has won.
+    is_contested: bool,
     lease_end: Time,
     /// True while the link lasts on which the lease began.
     is_renewed: bool,
@@ -110,29 +114,51 @@ impl Grants {
     /// True if no other process can have signed `slot`. `are_all_heard` says that every witness of its set has answered.
     pub fn leave_free(&self, slot: Slot, are_all_heard: bool, members: &Membership) -> bool {
         let is_free = |taken| !taken::covers(taken, slot, are_all_heard, members);
-        if self.is_sampled(slot, members) {
+        if !is_free(self.floor) {
+            return false;
+        } else if self.is_sampled(slot, members) {
             return is_free(self.sampled.taken());
         }
-        self.is_quorum(slot, members, |peer, it| {
-            is_free(it.taken) && (!self.needs_votes || self.votes.will_give(peer, slot, members))
+        self.agree(slot, members, |peer, taken| {
+            is_free(taken) && (!self.needs_votes || self.votes.will_give(peer, slot, members))
         })
+    }
+
+    /// True if what a quorum's grants withhold passes the test.
+    fn agree(
+        &self,
+        slot: Slot,
+        members: &Membership,
+        test: impl Fn(PeerId, Taken) -> bool,
+    ) -> bool {
+        [false, true].into_iter().any(|is_sealed| {
+            let test = |peer, it: &Held| test(peer, taken::of(&it.offer, is_sealed));
+            self.is_quorum(slot, members, test) && (!is_sealed || self.seal(slot, members, test))
+        })
+    }
+
+    /// True if no quorum is left without the grants that pass the test.
+    fn seal(&self, slot: Slot, members: &Membership, test: impl Fn(PeerId, &Held) -> bool) -> bool {
+        let has_passed = |peer| self.held.get(&peer).is_some_and(|it| test(peer, it));
+        let voters = members.epoch_of(slot).and_then(|it| self.voters.get(&it.first_slot()));
+        voters.is_some_and(|it| it.leaves_no_quorum(has_passed))
     }
 
     /// True if this process has the votes for a [free](Self::leave_free) slot, or needs none.
     pub fn has_votes(&self, slot: Slot, members: &Membership) -> bool {
         !self.needs_votes
-            || self.is_quorum(slot, members, |peer, it| {
-                !taken::covers(it.taken, slot, true, members)
-                    && self.votes.gives(peer, slot, members)
+            || self.agree(slot, members, |peer, taken| {
+                !taken::covers(taken, slot, true, members) && self.votes.gives(peer, slot, members)
             })
     }
 
     /// True if a process with another disk and socket has had the key since this disk's last process. One
     /// validator's word is enough if that process `had_twin`.
     pub fn follow_twin(&self, had_twin: bool, members: &Membership) -> bool {
-        let contested = || self.held.iter().filter(|(_, it)| it.rival != Rival::None);
+        let contested = || self.held.iter().filter(|(_, it)| it.is_contested);
         let elsewhere = contested().filter(|(_, it)| {
-            it.rival != Rival::Replaced && taken::covers(it.taken, members.slot(), true, members)
+            taken::rival(&it.offer) != Rival::Replaced
+                && taken::covers(taken::of(&it.offer, true), members.slot(), true, members)
         });
         (had_twin && contested().next().is_some())
             || quorum::Weight::of(members.current_epoch(), elsewhere.map(|it| *it.0))
@@ -145,13 +171,29 @@ impl Grants {
         self.short_since.is_some_and(|since| (now - since).as_secs() % period >= CLAIMING.as_secs())
     }
 
-    /// What this process may do for other keys that have twins.
-    pub fn authority(&self, now: Time, is_spare: bool, members: &Membership) -> Authority {
-        let voters = self.voters.get(&members.current_epoch().first_slot());
-        match self.needs_voters {
-            true => self.support.authority(now, is_spare, voters),
-            false => Authority::Full,
+    /// What this process may do for other keys that have twins. A new disk knows of its own only once it `has_asked`.
+    pub fn authority(
+        &self,
+        now: Time,
+        role: Role,
+        has_asked: bool,
+        members: &Membership,
+    ) -> Authority {
+        let has_key = || self.are_held(now, members.slot(), members);
+        match self.voters.get(&members.current_epoch().first_slot()) {
+            Some(voters) if self.needs_voters && role != Role::Sole => {
+                self.support.authority(now, role, has_key(), voters)
+            }
+            _ if role == Role::Spare || (role == Role::New && !has_asked) => Authority::Spare,
+            _ if self.needs_voters && role != Role::Sole => Authority::InDoubt,
+            _ if self.support.is_contested() && !has_key() => Authority::Spare,
+            _ => Authority::Full,
         }
+    }
+
+    /// True if this process has had a twin, which may be running and does not stand by.
+    pub fn has_twin(&self, now: Time, role: Role) -> bool {
+        self.needs_voters && role != Role::Sole && self.support.yielded_at(now).is_none()
     }
 
     fn is_sampled(&self, slot: Slot, members: &Membership) -> bool {
@@ -172,11 +214,12 @@ impl Grants {
             return members.count_others(epoch) == 0;
         };
         let passed = |peer| self.held.get(&peer).filter(|it| test(peer, it));
-        let is_settled = |peer| passed(peer).is_some_and(|it| it.rival <= Rival::Replaced);
+        let rival = |peer| passed(peer).map(|it| taken::rival(&it.offer));
+        let is_settled = |peer| rival(peer).is_some_and(|it| it <= Rival::Replaced);
         let has_passed = |peer| passed(peer).is_some();
         voters.is_majority(is_settled)
             || (!self.needs_votes && voters.has_two_thirds(is_settled))
-            || voters.can_revoke(|peer| passed(peer).is_some_and(|it| it.rival != Rival::Lease))
+            || voters.can_revoke(|peer| rival(peer).is_some_and(|it| it != Rival::Lease))
             || (voters.can_revoke(has_passed) && voters.leaves_no_quorum(has_passed))
     }
 
@@ -204,20 +247,50 @@ impl Grants {
         self.tried_at.remove(&peer);
     }
 
-    pub fn on_terms(&mut self, now: Time, members: &Membership, peer: PeerId, terms: Terms) {
+    pub fn on_terms(&mut self, cx: &Cx, peer: PeerId, mut terms: Terms) {
+        self.sampled.on_terms(cx.now, cx.members, peer, terms);
+        self.sampled.settle(&cx.claimant.past, cx.members);
+        if let Terms::Granted { offer, .. } = &mut terms {
+            taken::settle(offer, &cx.claimant.past, cx.members);
+        }
         self.terms.insert(peer, terms);
-        self.sampled.on_terms(now, members, terms);
+    }
+
+    /// A voter stops, and asks for its grant back. A large set's lease does not rest on it.
+    pub fn on_recall(&mut self, cx: &mut Cx, peer: PeerId) {
+        let members = cx.members;
+        if members.epochs().iter().any(|it| self.is_sampled(it.first_slot(), members)) {
+            return;
+        }
+        let mut taken = cx.claimant.used(members);
+        self.on_link(peer, members);
+        // A process keeps the slots for which it has had votes.
+        match self.needs_votes {
+            true => taken.until = taken.until.max(Some(members.slot())),
+            false => _ = self.held.remove(&peer),
+        }
+        cx.send(peer, Signing::Return { taken });
     }
 
     /// A peer has answered on its own link.
-    pub fn on_answer(&mut self, now: Time, members: &Membership, peer: PeerId, said: &Testimony) {
+    pub fn on_answer(&mut self, cx: &mut Cx, peer: PeerId, said: &Testimony) {
+        let (now, members) = (cx.now, cx.members);
         self.forget_lapsed(now, members);
         let terms = self.terms.remove(&peer).unwrap_or_default();
         self.support.on_answer(now, peer, terms);
-        let Terms::Granted { taken, rival } = terms else { return };
+        let Terms::Granted { offer, .. } = terms else { return };
+        let rival = taken::rival(&offer);
+        let is_vacant = match cx.claimant.role {
+            Role::New => rival <= Rival::Stopped && !self.support.is_contested(),
+            _ => rival == Rival::Stopped,
+        };
+        if is_vacant {
+            cx.claimant.on_active();
+        }
         self.votes.on_answer(peer, said, members);
         if self.needs_votes || said.nonce == self.nonce {
-            let held = Held { taken, rival, lease_end: now + LEASE, is_renewed: true };
+            let is_contested = rival != Rival::None;
+            let held = Held { offer, is_contested, lease_end: now + LEASE, is_renewed: true };
             self.held.insert(peer, held);
         }
     }
@@ -233,11 +306,15 @@ impl Grants {
         }
     }
 
-    /// Takes in a change of the sets, or of what the claimant knows of twins.
+    /// Takes in a change of the sets, or of what the claimant knows of twins and earlier holders.
     pub fn update_voters(&mut self, cx: &Cx) {
         let (now, members, key) = (cx.now, cx.members, cx.members.key());
         self.needs_votes = cx.claimant.needs_votes;
         self.needs_voters = cx.claimant.has_twin();
+        let past = &cx.claimant.past;
+        self.floor = past.taken;
+        self.held.values_mut().for_each(|it| taken::settle(&mut it.offer, past, members));
+        self.sampled.settle(past, members);
         let mut known = std::mem::take(&mut self.voters);
         for epoch in members.epochs().iter().filter(|it| members.is_active(it.first_slot())) {
             let first_slot = epoch.first_slot();
@@ -296,6 +373,44 @@ impl Grants {
         self.short_since = is_short.then(|| self.short_since.unwrap_or(now));
         self.ask_for_grants(cx, &renewed, is_active);
         self.keep_links(cx, links);
+        let slot = members.slot();
+        if is_active
+            && !members.follows_clock()
+            && self.are_held(now, slot, members)
+            && self.leave_free(slot, false, members)
+            && self.has_votes(slot, members)
+        {
+            cx.claimant.on_holding(slot);
+        }
+    }
+
+    /// The least that any quorum in the set of `first_slot` withholds. It binds this disk for good, so there is none
+    /// while another voter's answer could free the current slot.
+    fn least_taken(
+        &self,
+        first_slot: Slot,
+        voters: &Voters,
+        members: &Membership,
+    ) -> Option<Taken> {
+        let covers =
+            |taken, are_all_heard| taken::covers(taken, members.slot(), are_all_heard, members);
+        let rank = |taken| (covers(taken, true), covers(taken, false), taken::latest(taken));
+        let least = [false, true].into_iter().filter_map(|is_sealed| {
+            let of = |it: &Held| taken::of(&it.offer, is_sealed);
+            let mut all = Vec::from_iter(self.held.values().map(of));
+            all.sort_by_key(|&it| rank(it));
+            let count = all.partition_point(|&most| {
+                let test = |_, it: &Held| rank(of(it)) <= rank(most);
+                !self.is_quorum(first_slot, members, test)
+                    || (is_sealed && !self.seal(first_slot, members, test))
+            });
+            let most = rank(*all.get(count)?);
+            all.into_iter().filter(|&it| rank(it) <= most).reduce(taken::union)
+        });
+        least.min_by_key(|&it| rank(it)).filter(|&it| {
+            taken::latest(it) <= Some(members.slot())
+                && (!covers(it, false) || voters.peers().all(|it| self.held.contains_key(&it)))
+        })
     }
 
     fn ask_for_grants(&mut self, cx: &mut Cx, renewed: &BTreeSet<PeerId>, is_active: bool) {
@@ -303,19 +418,27 @@ impl Grants {
         let mut due = BTreeMap::new();
         for (&slot, voters) in &self.voters {
             let has_quorum = self.is_quorum(slot, members, |peer, _| renewed.contains(&peer));
+            let is_contested =
+                is_active && has_quorum && self.held.values().any(|it| it.is_contested);
+            let won = is_contested.then(|| self.least_taken(slot, voters, members)).flatten();
+            let past = &mut cx.claimant.past;
+            past.taken = taken::union(past.taken, won.unwrap_or_default());
+            self.floor = past.taken;
             let wants_all = voters.peers().count() <= FEW_VOTERS
                 || !voters.leaves_no_quorum(|peer| renewed.contains(&peer));
             for &peer in linked.iter().filter(|&&peer| voters.is_in_set(peer)) {
                 let held = self.held.get(&peer).filter(|it| it.is_renewed);
-                let has_won =
-                    is_active && has_quorum && held.is_some_and(|it| it.rival != Rival::None);
+                let has_won = won.is_some() && held.is_some_and(|it| it.is_contested);
                 let is_lacking = match held {
-                    Some(it) => taken::corrected(it.taken, members) != it.taken,
+                    Some(it) => taken::latest(taken::of(&it.offer, false)).is_some_and(|latest| {
+                        !is_guessed(members) && is_false(latest, members.slot(), members)
+                    }),
                     None => !has_quorum || (wants_all && voters.includes(peer)),
                 };
                 let is_unheard = self.needs_voters
                     && voters.includes(peer)
-                    && !self.support.has_heard(peer, self.doubted_since.unwrap_or(Time::ZERO));
+                    && (self.tried_at.get(&peer) < self.refused_at.as_ref()
+                        || !self.support.has_heard(peer, Time::ZERO));
                 if has_won || is_lacking || is_unheard {
                     *due.entry(peer).or_default() |= has_won;
                 }
@@ -326,7 +449,7 @@ impl Grants {
             if !cx.claimant.awaits(peer) && tried_at.is_none_or(|at| now - at >= RETRY) {
                 // The validator's own slot may be behind when it revokes the last holder's grant.
                 if has_won || tried_at.is_some() {
-                    let claim = cx.claimant.claim(peer, members.slot(), has_won);
+                    let claim = cx.claimant.claim(peer, members, has_won);
                     cx.send(peer, Signing::Claim { claim });
                 }
                 self.tried_at.insert(peer, now);

@@ -1,14 +1,16 @@
 //! What stands in for the voters' grants in a large set, where a process cannot afford a link to each voter.
 //!
-//! The process has a lease for as long as its contacts show it a quorum. If its disk is old or empty, and a witness
+//! The process has a lease for as long as its contacts show it a quorum. If its disk is old, empty or a copy, and a witness
 //! knows of an earlier holder, it revokes that holder's lease by waiting it out. With a partition or a twin in
 //! sight, it turns to its voters after all.
 
-use swell_types::wire::grants::{Rival, Taken, Terms};
-use swell_types::{Membership, Slot, Time};
+use std::collections::BTreeMap;
+
+use swell_types::wire::grants::{Past, Rival, Taken, Terms};
+use swell_types::{Membership, PeerId, Slot, Time};
 
 use super::{LEASE, REVOCATION, taken};
-use crate::slots::is_guessed;
+use crate::slots::is_false;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Sampled {
@@ -18,11 +20,11 @@ pub(crate) struct Sampled {
     pub is_disk_stale: bool,
     has_evidence: bool,
     lease_end: Option<Time>,
-    /// When a witness first said that another process has the key.
-    held_at: Option<Time>,
     /// What witnesses have said of earlier holders.
-    taken: Taken,
-    /// The slot in which the first of them said so. No liar can take a later one.
+    said: BTreeMap<PeerId, Terms>,
+    /// When a witness first said that another process has the key, and the last slot of the wait for its lease.
+    revocation: Option<(Time, Slot)>,
+    /// The slot in which a witness first withheld any. No liar can take a later one.
     first_in: Option<Slot>,
 }
 
@@ -32,19 +34,35 @@ impl Sampled {
         self.lease_end.get_or_insert(now + LEASE);
     }
 
-    pub fn on_terms(&mut self, now: Time, members: &Membership, terms: Terms) {
+    pub fn on_terms(&mut self, now: Time, members: &Membership, peer: PeerId, terms: Terms) {
         let present = taken::present(members);
         match terms {
-            Terms::Held { .. } => self.held_at = self.held_at.or(Some(now)),
-            Terms::Granted { taken: said, rival } if rival != Rival::None => {
+            Terms::Held { .. } => _ = self.revocation.get_or_insert((now, present)),
+            Terms::Granted { offer, .. } if taken::rival(&offer) != Rival::None => {
+                // The wait is over, but the slots that passed in it stay taken.
+                if matches!(self.said.get(&peer), Some(Terms::Held { .. })) {
+                    return;
+                }
                 self.first_in.get_or_insert(present);
-                let Taken { until, early_in, lost_in } = &mut self.taken;
-                *until = (*until).max(said.until.min(self.first_in));
-                *early_in = (*early_in).max(said.early_in.min(self.first_in));
-                *lost_in = (*lost_in).max(said.lost_in.min(self.first_in));
             }
-            _ => {}
+            _ => return,
         }
+        self.said.insert(peer, terms);
+    }
+
+    /// Forgets what witnesses have guessed of the holders that are in the `past`.
+    pub fn settle(&mut self, past: &Past, members: &Membership) {
+        self.said.retain(|_, terms| match terms {
+            Terms::Held { holder, left_in } => {
+                !taken::is_known(past, holder.process, *left_in, members)
+            }
+            Terms::Granted { offer, .. } => {
+                taken::settle(offer, past, members);
+                true
+            }
+            _ => false,
+        });
+        self.revocation.take_if(|_| !self.said.values().any(|it| matches!(it, Terms::Held { .. })));
     }
 
     /// `has_evidence` is false after a pause, when the contacts show only what was before it.
@@ -53,14 +71,12 @@ impl Sampled {
         if has_evidence && !self.is_partitioned {
             self.lease_end = Some(now + LEASE);
         }
-        if self.held_at.is_some_and(|at| now - at < REVOCATION) {
-            let present = taken::present(members);
-            self.taken.early_in = self.taken.early_in.max(Some(present));
+        let present = taken::present(members);
+        if let Some((at, last)) = &mut self.revocation {
+            let is_due = now - *at < REVOCATION || is_false(*last, present, members);
+            *last = if is_due { present } else { *last };
         }
-        if !is_guessed(members) {
-            self.first_in = self.first_in.min(Some(members.slot()));
-        }
-        self.taken = taken::corrected(self.taken, members);
+        self.first_in = self.first_in.min(Some(present));
     }
 
     pub fn has_lease(&self, now: Time) -> bool {
@@ -73,10 +89,16 @@ impl Sampled {
     }
 
     pub fn is_revoking(&self, now: Time) -> bool {
-        self.is_disk_stale && self.held_at.is_some_and(|at| now - at < REVOCATION)
+        self.is_disk_stale && self.revocation.is_some_and(|(at, _)| now - at < REVOCATION)
     }
 
     pub fn taken(&self) -> Taken {
-        if self.is_disk_stale { self.taken } else { Taken::default() }
+        let said = self.said.values().filter(|_| self.is_disk_stale).map(|terms| match terms {
+            Terms::Granted { offer, .. } => {
+                taken::map(taken::of(offer, true), |it| it.min(self.first_in.unwrap_or(0)))
+            }
+            _ => Taken { early_in: self.revocation.map(|it| it.1), ..Taken::default() },
+        });
+        said.fold(Taken::default(), taken::union)
     }
 }

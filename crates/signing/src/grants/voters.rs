@@ -65,6 +65,11 @@ impl Voters {
         self.epoch.validator(peer).is_some()
     }
 
+    /// True if the set has more validators that could vote.
+    pub fn are_sampled(&self) -> bool {
+        self.are_sampled
+    }
+
     pub fn are_of_large_set(&self) -> bool {
         quorum::is_large(&self.epoch)
     }

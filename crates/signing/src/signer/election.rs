@@ -1,6 +1,8 @@
 //! What the signer does about a twin's beacons. [`twins`] has the rules.
 
-use swell_types::wire::grants::Holder;
+use std::collections::BTreeMap;
+
+use swell_types::wire::grants::{Holder, Lease, Role};
 use swell_types::wire::signing::{Beacon, Moment, Presence, Rank};
 use swell_types::{Membership, PeerId, Time};
 
@@ -8,6 +10,17 @@ use super::{Signer, State, cx};
 use crate::twins::{self, Echoes, Heartbeat, Reaction};
 use crate::witness::OPEN_GAP;
 use crate::{Cx, Output};
+
+/// What this process has last heard of its twin.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Contact {
+    /// The last beacon that each peer has passed on.
+    pub relayed: BTreeMap<PeerId, Moment>,
+    /// When this process sent the latest beacon that a twin has answered, and which twin that was.
+    echoed: Option<(Time, [u8; 16])>,
+    /// The last twin that has said that it stops.
+    ended: Option<[u8; 16]>,
+}
 
 impl Signer {
     /// A peer asks for this process's beacon, or passes on one that it says is a twin's.
@@ -19,7 +32,9 @@ impl Signer {
         twin: Option<&Beacon>,
     ) {
         let is_forged = |it: &Beacon| !it.is_signed_by(&self.config.chain, &members.key());
-        if matches!(self.state, State::Follower) || twin.is_some_and(is_forged) {
+        if matches!(self.state, State::Follower | State::Stopping { .. })
+            || twin.is_some_and(is_forged)
+        {
             return;
         }
         self.wake(now, members);
@@ -30,7 +45,8 @@ impl Signer {
             _ => Rank::Starting,
         };
         let twin = twin.map(|beacon| &beacon.presence);
-        if twin.is_some_and(|twin| twin.sent.process != self.process) {
+        if let Some(twin) = twin.filter(|twin| twin.sent.process != self.process) {
+            self.contact.relayed.insert(peer, twin.sent);
             self.heartbeat.get_or_insert_with(|| Heartbeat::new(now));
         }
         // Only an echo shows that a twin lives. Any peer could repeat a beacon of an earlier process.
@@ -39,10 +55,10 @@ impl Signer {
             self.claimant.on_twin(Holder::of_nonce(twin.sent.process), twin.lease, sent_at);
             let cx = cx!(self, now, members);
             self.grants.update_voters(cx);
-            if twin.rank == Rank::Standby && rank != Rank::Standby && sent_at >= self.inquired_at {
-                let yielded_at = &mut self.grants.support.twin_yielded_at;
-                *yielded_at = Some(sent_at).max(*yielded_at);
-            }
+            self.on_echo(twin, sent_at, rank);
+        }
+        if twin.is_some_and(|twin| twin.lease == Lease::Ended) {
+            return;
         }
         let gives_way = self.grants.gives_way(now);
         let react = |twin| match gives_way {
@@ -59,7 +75,7 @@ impl Signer {
             }
             Reaction::Yield(until) => {
                 self.stand_by(now, until);
-                let is_due = twin.is_some_and(|twin| self.echoes.take(twin.sent.process));
+                let is_due = twin.is_some_and(|twin| self.echoes.take(now, twin.sent.process));
                 // A winner must know that the loser has been signing.
                 is_due.then_some(if rank == Rank::Active && !gives_way {
                     rank
@@ -76,6 +92,25 @@ impl Signer {
         }
     }
 
+    /// A twin has answered a beacon that this process `sent_at` that time. Beacons may come in any order.
+    fn on_echo(&mut self, twin: &Presence, sent_at: Time, rank: Rank) {
+        let (Contact { echoed, ended, .. }, process) = (&mut self.contact, twin.sent.process);
+        *echoed = Some((sent_at, process)).max(*echoed);
+        if echoed.is_some_and(|it| it.1 != process) || *ended == Some(process) {
+            return;
+        }
+        let has_yielded = twin.rank == Rank::Standby && rank != Rank::Standby;
+        if twin.lease == Lease::Ended {
+            *ended = Some(process);
+            self.claimant.role = if has_yielded { Role::Sole } else { Role::Active };
+        } else if has_yielded && sent_at >= self.inquired_at {
+            let yielded_at = &mut self.grants.support.twin_yielded_at;
+            (*yielded_at, self.claimant.role) = (Some(sent_at).max(*yielded_at), Role::Active);
+        } else if self.claimant.role == Role::Sole {
+            self.claimant.role = Role::Active;
+        }
+    }
+
     /// A twin may have signed any slot so far, and may have signed receipts for others' blocks.
     fn on_active_twin(&mut self, now: Time) {
         self.grants.forfeit();
@@ -84,7 +119,7 @@ impl Signer {
 
     fn stand_by(&mut self, now: Time, lease_end: Time) {
         self.on_active_twin(now);
-        self.is_spare = true;
+        (self.is_spare, self.claimant.role) = (true, Role::Spare);
         if let State::Standby { until } = &mut self.state {
             *until = lease_end.max(*until);
         } else {

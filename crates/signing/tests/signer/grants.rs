@@ -1,14 +1,14 @@
 //! A key passes from one process to the next only through its peers' synced grants.
 
 use swell_signing::{LEASE, REVOCATION};
-use swell_types::wire::grants::{Holder, Rival, Taken, Terms};
+use swell_types::wire::grants::{Holder, Offer, Rival, Taken, Terms};
 
 use super::gaps::{started, unlink};
 use super::takeovers::{pair, take_over};
 use super::*;
 
 /// Node 0 has been signing in the told slot 10.
-fn running() -> Net {
+pub fn running() -> Net {
     let mut net = started(4);
     net.link(0, 1..4);
     net.run(10.0);
@@ -159,8 +159,11 @@ fn a_liar_takes_no_turn_with_its_terms() {
     let taken = Taken { until: Some(Slot::MAX), ..Taken::default() };
     for size in [4, 300] {
         for terms in [
-            Terms::Held { holder: Holder::of_nonce([1; 16]) },
-            Terms::Granted { taken, rival: Rival::Lease },
+            Terms::Held { holder: Holder::of_nonce([1; 16]), left_in: 10 },
+            Terms::Granted {
+                offer: Offer { predecessor: None, taken, rival: Rival::Lease },
+                has_twin: false,
+            },
         ] {
             let mut net = Net::with(size, size, false);
             net.begin(10);
@@ -344,11 +347,7 @@ fn a_spare_waits_for_no_lease_of_a_process_whose_socket_another_has_taken() {
 /// Node 0 has the grants of all validators with addresses, in a set that has been changed so.
 pub fn running_with(size: usize, public: usize, change: fn(&mut [Validator])) -> Net {
     let mut net = Net::with(size, public, true);
-    let mut validators = net.epoch.roster().validators().to_vec();
-    change(&mut validators);
-    let (roster, turns) = (Roster::new(validators).unwrap(), Arc::new(Listed(vec![0])));
-    net.epoch = Epoch::first(0, roster, [0; 32], turns).into();
-    (0..size).for_each(|index| net.wipe(index));
+    net.change_set(change);
     net.link(0, 1..public);
     net.run(10.0);
     net
@@ -448,6 +447,7 @@ fn a_peer_that_has_missed_a_new_disk_withholds_no_later_slot() {
     net.link(0, 1..3);
     net.run(4.0);
     net.begin(30);
+    net.run(0.5);
     let last = net.nodes[0].clone();
     net.wipe(0);
     net.nodes[0] =

@@ -3,8 +3,11 @@
 mod evidence;
 mod gaps;
 mod grants;
+mod histories;
 mod limits;
 mod model;
+mod moves;
+mod places;
 mod searches;
 mod spares;
 mod starts;
@@ -202,10 +205,22 @@ impl Net {
 
     fn begin(&mut self, slot: Slot) {
         self.slot = slot;
-        for Node { signer, members, .. } in &mut self.nodes {
-            members.begin_slot(self.now, slot);
-            signer.on_chain(self.now, members);
-        }
+        (0..self.nodes.len()).for_each(|index| self.tell(index, slot));
+    }
+
+    fn tell(&mut self, index: usize, slot: Slot) {
+        let Node { signer, members, .. } = &mut self.nodes[index];
+        members.begin_slot(self.now, slot);
+        signer.on_chain(self.now, members);
+    }
+
+    /// Starts all nodes afresh in a set that has been changed so.
+    fn change_set(&mut self, change: fn(&mut [Validator])) {
+        let mut validators = self.epoch.roster().validators().to_vec();
+        change(&mut validators);
+        let (roster, turns) = (Roster::new(validators).unwrap(), Arc::new(Listed(vec![0])));
+        self.epoch = Epoch::first(0, roster, [0; 32], turns).into();
+        (0..self.nodes.len()).for_each(|index| self.wipe(index));
     }
 
     fn header(&self, signer: usize, slot: Slot) -> Checked<Header> {

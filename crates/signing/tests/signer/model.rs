@@ -387,9 +387,12 @@ impl State {
         self.unlink(host, witness);
         self.links.insert(witness, (host, self.now));
         for (at, other) in [(witness, host), (host, witness)] {
-            self.processes[at].linked.insert(other);
-            self.report(at, Report::LinkUp(peer(other)));
+            let Process { linked, node, .. } = &mut self.processes[at];
+            linked.insert(other);
+            node.signer.on_report(self.now, &node.members, &Report::LinkUp(peer(other)));
         }
+        self.flush(witness);
+        self.flush(host);
     }
 
     /// Asks a host for a beacon, and relays between the hosts until they fall silent.

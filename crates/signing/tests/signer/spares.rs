@@ -33,6 +33,16 @@ fn a_validator_with_a_spare_does_not_vote_on_both_sides_of_a_partition() {
     assert_eq!([0, 1].map(|spare_of| signs_beside_another_twin(spare_of, true)), [true; 2]);
 }
 
+/// So many validators each meet a spare.
+fn spares_of(net: &mut Net, count: usize) -> Vec<Node> {
+    let meet = |index| {
+        let mut spare = net.process(index);
+        twins::introduce(&mut net.nodes[index], &mut spare, net.now);
+        spare
+    };
+    (0..count).map(meet).collect()
+}
+
 #[test]
 fn validators_that_all_have_spares_go_on_after_an_outage_or_a_restart_of_all() {
     for have_restarted in [false, true] {
@@ -40,17 +50,27 @@ fn validators_that_all_have_spares_go_on_after_an_outage_or_a_restart_of_all() {
         let link_all = |net: &mut Net| (0..2).for_each(|index| net.link(index, index + 1..3));
         link_all(&mut net);
         net.run(10.0);
-        for index in 0..3 {
-            let mut spare = net.process(index);
-            twins::introduce(&mut net.nodes[index], &mut spare, net.now);
-        }
+        let mut spares = spares_of(&mut net, 3);
         net.run(4.0);
         net.now += Duration::from_secs(30);
         (0..3).filter(|_| have_restarted).for_each(|index| net.restart(index));
         link_all(&mut net);
         net.begin(10);
-        net.run(10.0);
-        assert!(net.signs(10), "{have_restarted}");
+        for index in (0..3).cycle().take(48) {
+            net.run(0.25);
+            twins::introduce(&mut net.nodes[index], &mut spares[index], net.now);
+            if net.nodes[index].signer.is_standby(net.now) {
+                let loser = net.nodes[index].clone();
+                net.wipe(index);
+                net.nodes[index] = std::mem::replace(&mut spares[index], loser);
+                net.tell(index, 10);
+                link_all(&mut net);
+            }
+        }
+        // A spare that wins the election loses the slots of its twin.
+        net.begin(if have_restarted { 13 } else { 10 });
+        net.run(0.5);
+        assert!(net.signs(net.slot), "{have_restarted}");
     }
 }
 
@@ -84,25 +104,94 @@ fn two_spares_take_over(are_stops_clean: bool, restarted: usize, seconds: f64) -
 }
 
 #[test]
-fn two_spares_take_over_together_after_clean_stops_or_once_they_are_restarted() {
-    assert!(two_spares_take_over(true, 0, 12.0) && two_spares_take_over(false, 2, 12.0));
+fn two_spares_take_over_together_after_clean_stops() {
+    assert!(two_spares_take_over(true, 0, 12.0));
+}
+
+/// The two active processes may be alive, and parted with the fourth validator.
+#[test]
+fn two_spares_do_not_take_over_in_a_long_partition() {
+    assert!(!two_spares_take_over(false, 0, 600.0), "both sides sign");
 }
 
 #[test]
-fn two_spares_that_need_each_other_take_over_within_a_minute_of_crashes() {
-    assert!(two_spares_take_over(false, 0, 60.0));
+fn two_spares_do_not_take_over_in_a_partition_in_which_they_restart() {
+    assert_eq!([1, 2].map(|restarted| two_spares_take_over(false, restarted, 12.0)), [false; 2]);
 }
 
-/// The run of the last test, but the two active processes are alive, and parted with the fourth validator.
-#[test]
-#[should_panic(expected = "both sides sign")]
-fn known_issue_s18_two_spares_do_not_take_over_in_a_long_partition() {
-    assert!(!two_spares_take_over(false, 0, 60.0), "both sides sign");
+/// Four validators that are all linked.
+fn mesh() -> Net {
+    let mut net = Net::new(4);
+    (0..3).for_each(|index| net.link(index, index + 1..4));
+    net.run(10.0);
+    net
+}
+
+/// Links the first so many validators, and says whether node 0 signs after that time.
+fn signs_among(net: &mut Net, count: usize, seconds: f64) -> bool {
+    (0..count).for_each(|index| net.link(index, index + 1..count));
+    net.run(seconds);
+    net.begin(net.slot + 10);
+    net.run(1.0);
+    net.signs(net.slot)
 }
 
 #[test]
-fn a_spare_that_restarts_gets_no_grant_from_another_that_has_yet_to_take_over() {
-    assert!(!two_spares_take_over(false, 1, 12.0), "both active processes may be with the fourth");
+fn spares_that_need_each_other_take_over_once_every_validator_answers() {
+    for (count, have_restarted) in [(2, false), (3, false), (3, true)] {
+        let mut net = mesh();
+        let spares = spares_of(&mut net, count);
+        net.run(2.0);
+        net.restart(3);
+        for (index, spare) in spares.into_iter().enumerate() {
+            net.wipe(index);
+            net.nodes[index] = spare;
+        }
+        net.run(2.0);
+        (0..count).filter(|_| have_restarted).for_each(|index| net.restart(index));
+        assert!(!signs_among(&mut net, 3, 100.0) && signs_among(&mut net, 4, 30.0), "{count}");
+    }
+}
+
+/// This is the other side of a partition in which three spares have the fourth validator.
+#[test]
+fn three_validators_that_lose_their_spares_and_the_fourth_wait_for_one_of_them() {
+    let mut net = mesh();
+    spares_of(&mut net, 3);
+    net.run(2.0);
+    net.restart(3);
+    assert!(!signs_among(&mut net, 3, 10.0) && signs_among(&mut net, 4, 3.0));
+}
+
+#[test]
+fn a_validator_whose_spare_has_stopped_votes_for_another_spare_with_one_of_four_down() {
+    for has_stopped in [true, false] {
+        let mut net = mesh();
+        let mut spares = spares_of(&mut net, 2);
+        net.run(2.0);
+        let Node { signer, members, .. } = &mut spares[1];
+        if has_stopped {
+            signer.on_stopping(net.now, members);
+        }
+        while let Some(output) = signer.poll_output() {
+            if let Output::Beacon(_, beacon) = output {
+                twins::hear(&mut net.nodes[1], net.now, Some(*beacon));
+            }
+        }
+        [0, 3].into_iter().for_each(|index| net.wipe(index));
+        net.nodes[0] = spares.swap_remove(0);
+        assert_eq!(signs_among(&mut net, 3, 12.0), has_stopped);
+    }
+}
+
+#[test]
+fn a_new_disk_whose_key_is_held_elsewhere_does_not_vote_for_a_spare() {
+    let mut net = mesh();
+    let spare = spares_of(&mut net, 1).remove(0);
+    net.run(2.0);
+    [0, 1, 3].into_iter().for_each(|index| net.restart(index));
+    (net.nodes[0], net.nodes[1]) = (spare, net.process(1));
+    assert!(!signs_among(&mut net, 3, 100.0) && signs_among(&mut net, 4, 12.0));
 }
 
 #[test]

@@ -1,8 +1,13 @@
 //! What validators say and store about *grants*, by which each gives a key to one process at a time.
 
-use super::{List, wire_enum, wire_struct};
-use crate::{PublicKey, Slot};
+use bytes::Bytes;
 
+use super::signing::statement;
+use super::{Field, List, Malformed, Sink, wire_enum, wire_struct};
+use crate::{ChainId, PublicKey, SecretKey, Signature, Slot};
+
+/// A [`Past`] names at most so many processes.
+pub const MAX_RELEASED: usize = 8;
 /// A disk remembers so many of the processes that have run on it.
 pub const MAX_ANCESTORS: usize = 16;
 /// A disk has the grants of at most so many keys, which is more than all retained sets have.
@@ -48,6 +53,61 @@ wire_enum! {
         1 => Used,
         /// It has, and nothing has been signed with its disk.
         2 => Unused,
+        /// It stops, and this is its last beacon.
+        3 => Ended,
+    }
+}
+
+wire_enum! {
+    /// What a disk is to its key.
+    #[derive(Copy, Default)]
+    pub enum Role {
+        /// It is new or a copy, so the key's holder need not know of it.
+        #[default]
+        0 => New,
+        /// It has stood by, and has not taken over since.
+        1 => Spare,
+        /// It has had the key, and has not stood by since.
+        2 => Active,
+        /// It has had the key, and its spare has stopped.
+        3 => Sole,
+    }
+}
+
+wire_struct! {
+    /// What a process knows for certain of its key's earlier holders. It replaces a voter's [guess](Predecessor).
+    #[derive(Default)]
+    pub struct Past {
+        /// Processes that have ended and have said what they signed, the latest first.
+        pub released: List<ProcessId, MAX_RELEASED>,
+        /// A told slot for which a quorum has granted the key. Every older grant was accounted for by then.
+        pub held_in: Option<Slot>,
+        /// What may have been signed by those processes, or with those grants.
+        pub taken: Taken,
+    }
+}
+
+wire_struct! {
+    /// The last word of a process that stops. Any validator can pass it to the next.
+    pub struct Release {
+        /// Its past, which includes itself.
+        pub past: Past,
+        /// The key's signature, which is unchecked.
+        pub signature: Signature,
+    }
+}
+
+impl Release {
+    const KIND: &[u8] = b"swell release";
+
+    /// Signs a past.
+    pub fn sign(chain: &ChainId, key: &SecretKey, past: Past) -> Self {
+        Self { signature: key.sign(&statement(Self::KIND, chain, &past)), past }
+    }
+
+    /// True if `key` signed this release for `chain`.
+    pub fn is_signed_by(&self, chain: &ChainId, key: &PublicKey) -> bool {
+        key.signed(&statement(Self::KIND, chain, &self.past), &self.signature)
     }
 }
 
@@ -58,8 +118,16 @@ wire_struct! {
         pub holder: Holder,
         /// Its current slot.
         pub slot: Slot,
+        /// False while that is a guess.
+        pub is_slot_known: bool,
+        /// What its disk is to the key.
+        pub role: Role,
         /// The earlier processes of its disk. The flag is true if one has certainly ended.
         pub ancestors: List<(ProcessId, bool), MAX_ANCESTORS>,
+        /// True if the disk is a copy that was made after they had stopped. The original may have gone on.
+        pub is_copy: bool,
+        /// What it knows of other disks' processes.
+        pub past: Past,
         /// True if it will sign only slots for which it has votes.
         pub needs_votes: bool,
         /// The last slot that it or an ancestor has begun to sign.
@@ -68,7 +136,7 @@ wire_struct! {
         pub twin: Option<(ProcessId, Lease)>,
         /// True if the last process of its disk had a twin.
         pub had_twin: bool,
-        /// True if it has had so many grants that no other process can have gone on.
+        /// True if it has had so many grants that no other process can have gone on. Its past has what they withheld.
         pub has_won: bool,
     }
 }
@@ -103,17 +171,53 @@ wire_enum! {
     }
 }
 
+wire_struct! {
+    /// A voter's last holder, if that has not said what it signed.
+    #[derive(Copy)]
+    pub struct Predecessor {
+        /// Which process it is.
+        pub process: ProcessId,
+        /// The latest slot in which it can have had a link to the voter.
+        pub left_in: Slot,
+        /// All that it could have signed by the time that the voter gave the key to another.
+        pub guess: Taken,
+        /// True if the guess is only of what was signed without this voter's grant.
+        pub is_elsewhere: bool,
+        /// What it may still have at other validators.
+        pub rival: Rival,
+    }
+}
+
+wire_struct! {
+    /// What a voter says of a key's earlier holders.
+    #[derive(Copy)]
+    pub struct Offer {
+        /// The last of them.
+        pub predecessor: Option<Predecessor>,
+        /// What the others may have signed.
+        pub taken: Taken,
+        /// What the others may still have at other validators.
+        pub rival: Rival,
+    }
+}
+
+impl Default for Offer {
+    fn default() -> Self {
+        Self { predecessor: None, taken: Taken::default(), rival: Rival::None }
+    }
+}
+
 wire_enum! {
     /// What an answer grants. An answer with no terms grants the key for every slot.
     #[derive(Copy)]
     pub enum Terms {
-        /// Nothing, since this other process may still be signing.
-        0 => Held { holder: Holder },
+        /// Nothing, since this other process may still be signing. Its link has ended by the slot `left_in`.
+        0 => Held { holder: Holder, left_in: Slot },
         /// Nothing, since the grant is not on the sender's disk.
         1 => Unsaved,
-        /// The key, for all other slots. It has no rival once the asker [has won](Claim::has_won).
-        2 => Granted { taken: Taken, rival: Rival },
-        /// Nothing, since the sender has stood by, and has yet to take over its own key.
+        /// The key, for all slots that earlier holders have left. If the sender `has_twin`, that may be running too.
+        2 => Granted { offer: Offer, has_twin: bool },
+        /// Nothing, since the sender has yet to take over its own key.
         3 => Spare,
         /// Nothing, since the sender's own twin may have taken over.
         4 => InDoubt,
@@ -122,7 +226,7 @@ wire_enum! {
 
 impl Default for Terms {
     fn default() -> Self {
-        Self::Granted { taken: Taken::default(), rival: Rival::None }
+        Self::Granted { offer: Offer::default(), has_twin: false }
     }
 }
 
@@ -134,9 +238,9 @@ wire_struct! {
         pub holder: Holder,
         /// What the holder may have signed without votes. Absent while it needs none.
         pub before_votes: Option<Taken>,
-        /// What the holder said that it had signed, if it has stopped and given the key back.
-        pub released: Option<Taken>,
-        /// What the holder must not sign.
+        /// What the holder said that it had signed, when it gave this grant back.
+        pub returned: Option<Taken>,
+        /// What the holder must not sign, apart from a [guess](Predecessor).
         pub taken: Taken,
         /// What earlier holders may still have at other validators.
         pub rival: Rival,
@@ -158,5 +262,40 @@ wire_struct! {
         pub is_final: bool,
         /// The grants that this validator has given.
         pub grants: List<(PublicKey, Grant), MAX_GRANTS>,
+        /// The rest of the file.
+        pub annex: Trailing<Annex>,
+    }
+}
+
+wire_struct! {
+    /// What a [`GrantFile`] has about the passing of keys from one disk to another.
+    #[derive(Default)]
+    pub struct Annex {
+        /// The guard's file. A copy of it has another name.
+        pub guard: Place,
+        /// The machine, and its boot.
+        pub host: Option<(Place, Place)>,
+        /// What this disk is to its key.
+        pub role: Role,
+        /// What it knows of that key's other disks.
+        pub past: Past,
+        /// For each grant in turn, the slot of its holder's last claim, and the holder before.
+        pub successions: List<(Slot, Option<Predecessor>), MAX_GRANTS>,
+        /// Other keys' last releases.
+        pub releases: List<(PublicKey, Release), MAX_GRANTS>,
+    }
+}
+
+/// A last field, which takes no bytes if it is absent.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Trailing<T>(pub Option<T>);
+
+impl<T: Field> Field for Trailing<T> {
+    fn write(&self, sink: &mut impl Sink) {
+        self.0.iter().for_each(|value| value.write(sink));
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
+        (!input.is_empty()).then(|| T::read(input)).transpose().map(Self)
     }
 }

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use swell_codec::Commitment;
 
-use super::grants::{Claim, Lease, Taken, Terms};
+use super::grants::{Claim, Lease, Release, Taken, Terms};
 use super::primitives::Into;
 use super::{Control, Field, List, Malformed, wire_enum, wire_struct};
 use crate::{ChainId, Header, PublicKey, SecretKey, Signature, Slot};
@@ -35,8 +35,14 @@ wire_enum! {
         7 => Claim { claim: Claim },
         /// Says what this link's next `Answer` or `GapAnswer` grants.
         8 => Terms { terms: Terms },
-        /// The sender stops, and gives its key back. It may have signed these slots.
-        9 => Release { taken: Taken },
+        /// The sender stops, and gives its key back.
+        9 => Release { release: Release },
+        /// The last `Release` of the receiver's key.
+        10 => Released { release: Release },
+        /// The sender stops, and asks for its grant back.
+        11 => Recall,
+        /// The answer to `Recall`. The sender may have signed these slots.
+        12 => Return { taken: Taken },
     }
 }
 
@@ -57,7 +63,8 @@ impl Signing {
             Self::Ask { .. } | Self::Answer { .. } | Self::SignedAnswer { .. } => 1,
             Self::GapAnswer { .. } | Self::SignedGapAnswer { .. } => 1,
             Self::Claim { .. } | Self::Terms { .. } | Self::Release { .. } => 1,
-            Self::AskFor { .. } => 2,
+            Self::Recall | Self::Return { .. } => 1,
+            Self::AskFor { .. } | Self::Released { .. } => 2,
             Self::Relay { .. } => 4,
         }
     }
@@ -237,7 +244,7 @@ impl TwinFrame {
     }
 }
 
-fn statement(kind: &[u8], chain: &ChainId, body: &impl Field) -> Vec<u8> {
+pub(super) fn statement(kind: &[u8], chain: &ChainId, body: &impl Field) -> Vec<u8> {
     let mut bytes = [kind, &[0, 1], &chain.0].concat();
     body.write(&mut Into(&mut bytes));
     bytes

@@ -1,6 +1,8 @@
 //! One example of each message of custody and signing, for the golden vectors.
 
-use swell_types::wire::grants::{Claim, Holder, Lease, Rival, Taken, Terms};
+use swell_types::wire::grants::{
+    Claim, Holder, Lease, Offer, Past, Predecessor, Release, Rival, Role, Taken, Terms,
+};
 use swell_types::wire::lookup::*;
 use swell_types::wire::repair::*;
 use swell_types::wire::signing::*;
@@ -103,17 +105,31 @@ fn repairs(header: Header) -> Vec<(&'static str, Control)> {
 fn signings(header: Header) -> Vec<(&'static str, Control)> {
     let (key, signature, nonce) = (header.proposer, header.signature, [6; 16]);
     let spans = List(vec![(header.into(), header.into())]);
+    let taken = Taken { until: Some(300), early_in: None, lost_in: Some(7) };
+    let past = Past { released: List(vec![[5; 8]]), held_in: Some(290), taken };
+    let release = Release { past: past.clone(), signature };
+    let predecessor = Predecessor {
+        process: [6; 8],
+        left_in: 7,
+        guess: taken,
+        is_elsewhere: true,
+        rival: Rival::Lease,
+    };
+    let offer = Offer { predecessor: Some(predecessor), taken, rival: Rival::Stopped };
     let claim = Claim {
         holder: Holder { process: [1; 8], socket: [2; 4] },
         slot: 300,
+        is_slot_known: true,
+        role: Role::Spare,
         ancestors: List(vec![([3; 8], true)]),
+        is_copy: false,
+        past,
         needs_votes: true,
         last_used: None,
         twin: Some(([4; 8], Lease::Unused)),
         had_twin: true,
         has_won: false,
     };
-    let taken = Taken { until: Some(300), early_in: None, lost_in: Some(7) };
     let testimony = Testimony {
         subject: key,
         nonce,
@@ -134,8 +150,11 @@ fn signings(header: Header) -> Vec<(&'static str, Control)> {
             Signing::SignedAnswer { witness: key, testimony: testimony.clone(), signature },
         ),
         ("Signing::Claim", Signing::Claim { claim }),
-        ("Signing::Terms", Signing::Terms { terms: Terms::Granted { taken, rival: Rival::Lease } }),
-        ("Signing::Release", Signing::Release { taken }),
+        ("Signing::Terms", Signing::Terms { terms: Terms::Granted { offer, has_twin: true } }),
+        ("Signing::Release", Signing::Release { release: release.clone() }),
+        ("Signing::Released", Signing::Released { release }),
+        ("Signing::Recall", Signing::Recall),
+        ("Signing::Return", Signing::Return { taken }),
         ("Signing::GapAnswer", Signing::GapAnswer { testimony: testimony.clone(), missed: 300 }),
         (
             "Signing::SignedGapAnswer",

@@ -1,0 +1,200 @@
+//! A key moves to another disk, or comes back from a backup. It loses only what was signed, if anybody knows that.
+
+use swell_signing::REVOCATION;
+
+use super::gaps::unlink;
+use super::grants::running;
+use super::takeovers::{pair, take_over};
+use super::*;
+
+impl Net {
+    /// Starts the key of node 0 on a new host, with an empty disk.
+    pub fn move_key(&mut self) {
+        self.wipe(0);
+        self.nodes[0] = self.process(0);
+    }
+
+    /// Starts it on its own host, with a copy of that node's files.
+    pub fn restore(&mut self, backup: &Node) {
+        self.wipe(0);
+        let (socket, origin) = (self.nodes[0].config.socket, self.starts.to_le_bytes());
+        let last_signed = backup.config.last_signed;
+        self.nodes[0] = self.configured(0, |it| {
+            (it.socket, it.origin, it.last_signed) = (socket, origin, last_signed);
+        });
+        self.nodes[0].read_disk_of(backup, self.now);
+    }
+
+    /// Starts a node again that was last up in that slot.
+    pub fn resume(&mut self, index: usize, reached: Slot) {
+        self.restart(index);
+        self.nodes[index].signer.on_reached(reached);
+    }
+}
+
+#[test]
+fn a_key_that_stops_after_its_voters_keeps_its_told_slot_on_a_new_host() {
+    let mut net = running();
+    net.nodes[0].begin_signing(net.now, 10);
+    (1..4).for_each(|index| net.stop(index));
+    let goes_on = net.signs(11);
+    (1..4).for_each(|index| net.resume(index, 10));
+    net.stop(0);
+    net.move_key();
+    net.begin(11);
+    net.link(0, 1..3);
+    net.run(30.0);
+    assert_eq!([net.signs(10), net.signs(11), goes_on], [false, true, false]);
+}
+
+#[test]
+fn a_process_that_was_told_no_slot_gives_its_key_back() {
+    let mut net = running();
+    net.restart(0);
+    net.link(0, 1..4);
+    net.run(3.0);
+    net.stop(0);
+    net.move_key();
+    net.begin(10);
+    net.link(0, 1..4);
+    net.run(30.0);
+    assert!(net.signs(10));
+}
+
+#[test]
+fn a_voter_that_has_missed_a_move_withholds_nothing() {
+    // A release comes through the other voter. After a crash, the new disk knows enough by itself.
+    for (is_clean, slot) in [(true, 10), (false, 30)] {
+        let mut net = running();
+        net.resume(3, 10);
+        if is_clean {
+            net.stop(0);
+        }
+        net.move_key();
+        net.begin(10);
+        if !is_clean {
+            net.link(0, 1..3);
+            net.run(30.0);
+            net.begin(slot);
+            net.run(1.0);
+            net.restart(0);
+        }
+        net.begin(slot);
+        net.link(0, [1, 3]);
+        net.run(30.0);
+        assert!(net.signs(slot), "{is_clean}");
+    }
+}
+
+/// Node 0 has been signing in the told slot 10, among 300.
+fn large() -> Net {
+    let mut net = Net { reachable: |_| true, ..Net::with(300, 300, false) };
+    net.begin(10);
+    net.link(0, 1..300);
+    net.run(5.0);
+    net.show(3, 1..300);
+    net
+}
+
+#[test]
+fn in_a_large_set_one_witness_with_the_release_is_enough() {
+    let mut net = large();
+    unlink(&mut net, 1..299);
+    net.stop(0);
+    net.move_key();
+    net.begin(10);
+    net.link(0, 1..300);
+    net.run(4.0);
+    assert!(net.signs(10));
+}
+
+#[test]
+fn a_backup_does_not_sign_with_a_voter_that_was_down() {
+    for is_stopped in [false, true] {
+        let mut net = Net::with(3, 3, false);
+        net.change_set(|all| (all[0].stake, all[1].stake, all[2].stake) = (4, 3, 3));
+        net.begin(10);
+        net.link(0, 1..3);
+        net.run(10.0);
+        net.stop(2);
+        net.resume(2, 10);
+        net.begin(20);
+        net.run(1.0);
+        if is_stopped {
+            net.stop(0);
+        }
+        let mut backup = net.nodes[0].clone();
+        backup.config.last_signed = Some(20);
+        net.restart(0);
+        net.begin(21);
+        net.link(0, [1]);
+        net.run(12.0);
+        assert!(net.signs(21));
+        net.restore(&backup);
+        net.begin(21);
+        net.link(0, [2]);
+        net.run(30.0);
+        assert_eq!([net.signs(21), net.signs(23)], [false, true], "{is_stopped}");
+    }
+}
+
+#[test]
+fn a_host_that_has_won_never_signs_what_its_quorum_withheld() {
+    let mut net = Net::with(3, 3, false);
+    net.begin(10);
+    net.link(0, 1..3);
+    net.run(10.0);
+    net.move_key();
+    for (slot, peer) in [(10, 2), (15, 1)] {
+        net.begin(slot);
+        net.link(0, [peer]);
+        net.run(30.0);
+    }
+    assert_eq!([net.signs(15), net.signs(17)], [false, true]);
+    net.restart(0);
+    net.begin(15);
+    net.link(0, [2]);
+    net.run(12.0);
+    assert_eq!([net.signs(15), net.signs(17)], [false, true]);
+}
+
+#[test]
+fn in_a_large_set_the_backup_of_a_stopped_node_waits_for_a_later_process() {
+    let mut net = Net { reachable: |_| true, ..Net::new(300) };
+    net.run(5.0);
+    net.begin(15);
+    net.stop(0);
+    let mut copy = net.configured(0, |config| config.origin = [1; 4]);
+    copy.read_disk_of(&net.nodes[0], net.now);
+    net.restart(0);
+    net.run(5.0);
+    take_over(&mut net, copy, 1..300);
+    assert!(!net.signs(20));
+    net.run(REVOCATION.as_secs_f64());
+    assert!(net.signs(20));
+}
+
+#[test]
+fn voters_that_are_asked_before_they_replay_do_not_give_a_slot_to_both_twins() {
+    for last in [14, 500] {
+        let (mut net, spare) = pair(4, 4, false);
+        net.begin(last);
+        net.run(0.5);
+        assert!(net.signs(last));
+        net.slot = 10;
+        (1..3).for_each(|index| net.resume(index, last));
+        net.wipe(0);
+        (net.nodes[0], net.reachable) = (spare, |_| false);
+        net.tell(0, last - 4);
+        net.run(3.0);
+        net.link(0, 1..4);
+        net.run(10.0);
+        (1..3).for_each(|index| net.tell(index, 10));
+        net.run(8.0);
+        for slot in [last - 4, last, last + 1] {
+            net.begin(slot);
+            net.run(4.0);
+            assert_eq!(net.signs(slot), slot > last, "{slot}");
+        }
+    }
+}
