@@ -1,4 +1,4 @@
-# O32: a reload ignores an epoch from before the node's first (open)
+# O32: a reload ignores an epoch from before the node's first
 
 **Found by** the test of the fixes to sets and clients.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A running node takes no set from before its first.
 
-**Why it is open.** The status now asks for a restart. The reload is still silent.
+**Fix.** A set from before the first is taken like any other that was left out. A reload gives those whose blocks may still be owed.
 
-**Test.** Its script, which is expected to fail.
+**Test.** `a_running_node_takes_an_outrun_set_from_before_its_first`.
+
+**Cost.** None.

@@ -1,4 +1,4 @@
-# W145: beyond 200 sets, a wiped node denies retained headers (open)
+# W145: beyond 200 sets, a wiped node denies retained headers
 
 **Found by** the test of the fixes to sets and clients.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Peers hold and name only their last 200 sets.
 
-**Why it is open.** It was found too late for an attempt.
+**Fix.** Three limits on outrun sets have become one, of 256, in `Membership::first_with_room`. A node that reaches it tells its peers, who then judge no earlier slot by their own sets.
 
-**Test.** Its script, which is expected to fail.
+**Test.** `a_wiped_node_judges_no_header_of_an_outrun_set_that_its_peers_have_no_room_for`, with 410 sets.
+
+**Cost.** One short message on each link for each set beyond the limit.

@@ -284,9 +284,9 @@ async fn reload(node: &Node, path: &Path) -> Result<(), Box<dyn std::error::Erro
     let file = roster.clone();
     let sets = move || file.epochs.iter().cloned().map(ValidatorSet::try_from).collect();
     let sets: Result<Vec<_>, _> = apart(sets).await?;
-    let mut sets = sets?;
+    let sets = sets?;
     epochs::check_network(node, &sets).await?;
-    sets.retain(|set| set.first_slot >= oldest);
+    let sets = epochs::of_use(node, sets, oldest).await?;
     for set in &sets {
         epochs::check_fit(node, set.clone()).await?;
     }

@@ -39,7 +39,7 @@ pub use disk::*;
 pub use error::*;
 pub use event::*;
 pub use header::*;
-pub use membership::{Calendar, Membership};
+pub use membership::{Calendar, MAX_EXPIRED_SETS, Membership};
 pub use network::*;
 pub use rates::{Confidence, LinkRates};
 pub use receipt::*;

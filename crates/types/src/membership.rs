@@ -21,10 +21,8 @@ use crate::seam::Standing;
 use crate::{Config, Content, Epoch, IndexSet, Lanes, PeerId, PublicKey};
 use crate::{Slot, Time, Validator};
 
-/// Epochs that a chain has outrun admit their validators only while there are at most so many in all.
-const MAX_WITH_OUTRUN: usize = 200;
 /// So many epochs stay in memory after their slots have expired, however long their blocks are kept.
-const MAX_EXPIRED: usize = 256;
+pub const MAX_EXPIRED_SETS: usize = 256;
 /// So many of the slots that began last are remembered.
 const RECENT_SLOTS: usize = 8;
 /// Nodes that are in step are taken to be so many rounds apart at most.
@@ -138,10 +136,15 @@ impl Membership {
     /// Forgets the epochs that have no slot from `oldest` on, and the proposers before it.
     pub fn prune(&mut self, oldest: Slot) {
         self.told.prune(oldest);
-        let expired = self.position(self.oldest_slot()).unwrap_or(0);
-        let floor = expired.checked_sub(MAX_EXPIRED).map_or(0, |at| self.epochs[at].first_slot());
+        let floor = self.first_with_room();
         self.held_from = self.outrun.map_or(oldest, |outrun| outrun.min(oldest)).max(floor);
         self.epochs.drain(..self.position(self.held_from).unwrap_or(0));
+    }
+
+    /// There is no room for the epochs before this slot, whether or not their blocks are still owed.
+    pub fn first_with_room(&self) -> Slot {
+        let expired = self.position(self.oldest_slot()).unwrap_or(0);
+        expired.checked_sub(MAX_EXPIRED_SETS).map_or(0, |at| self.epochs[at].first_slot())
     }
 
     /// The last [`prune`](Self::prune) has kept the epochs that have a slot from this one on.
@@ -151,8 +154,7 @@ impl Membership {
 
     /// Keeps the epochs from this slot on, which a fast chain has left behind before its time.
     pub fn set_outrun(&mut self, slot: Option<Slot>) {
-        let first = self.epochs[self.epochs.len().saturating_sub(MAX_WITH_OUTRUN)].first_slot();
-        self.outrun = slot.map(|slot| slot.max(first));
+        self.outrun = slot.map(|slot| slot.max(self.first_with_room()));
     }
 
     /// The first slot whose epoch has not expired.
@@ -292,7 +294,7 @@ impl Membership {
 
     /// Whether the epoch with this first slot is still held, expired or not.
     pub fn has_epoch(&self, first_slot: Slot) -> bool {
-        self.epochs.iter().any(|epoch| epoch.first_slot() == first_slot)
+        self.epochs.binary_search_by_key(&first_slot, |epoch| epoch.first_slot()).is_ok()
     }
 
     /// Whether an epoch is still held that has no slot from this one on.

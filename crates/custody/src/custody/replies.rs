@@ -57,6 +57,9 @@ impl Parts {
         let (mut general, facts) = (self.general_evidence(cx), self.keeper.facts(root, cx.members));
         general.network.retained_from =
             self.keeper.retained_from(cx, self.keeper.owes(cx.now, root));
+        // A leaver that this node cannot ask may hold any block but a retained slot's.
+        general.network.is_current &= cx.members.lacked_leavers().is_none()
+            || facts.latest_slot >= Some(cx.members.oldest_slot());
         let ledger = Ledger {
             may_hold: general.ledger.may_hold || is_held(&facts) || facts.may_be_whole,
             holds_part: cx.view.is_partitioned && self.keeper.holds_part(cx.now, root),

@@ -19,9 +19,6 @@ const UNREAD_MATTERS: Duration = Duration::from_secs(1200);
 /// A client that has waited this long may need a block that only former validators have.
 const LONG_WAIT: Duration = Duration::from_secs(2);
 
-/// Sets that a fast chain has outrun stay only while there are so many in all, so that the next is not refused.
-const MAX_OUTRUN_SETS: usize = 200;
-
 /// Where jumps must be looked for before anything is deleted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Scan {
@@ -223,15 +220,13 @@ impl Keeper {
         } else if let Some(promised) = cx.config.retained_for() {
             // A young process cannot know when earlier sets ended. It deals with those only when in need.
             let aged = retention.slot_before(now, promised);
-            let epochs = cx.members.expired_since(0).iter().chain(cx.members.epochs());
-            let floor = epochs.rev().nth(MAX_OUTRUN_SETS - 1).map_or(0, |epoch| epoch.first_slot());
-            held = held.min(aged.unwrap_or(0).max(floor));
+            held = held.min(aged.unwrap_or(0));
             let first = aged.unwrap_or_else(|| if is_needed() { 0 } else { self.expiry.started.1 });
             let is_held = |block: &BlockId| !self.servable(block.root).is_empty();
             let lists = [self.ledger.list(Blocks::Served), self.ledger.pins()];
             let owed = lists.into_iter().filter_map(|list| Some(list.items(0).find(is_held)?.slot));
             let outlived = owed.filter(|&slot| slot < oldest);
-            outrun = Some(outlived.fold(first, Slot::min).max(floor));
+            outrun = Some(outlived.fold(first, Slot::min));
         }
         // A leaver may still owe what it confirmed under a longer retention.
         let prolonged = [self.ledger.first_prolonged(now), self.records.first_prolonged];
@@ -240,7 +235,7 @@ impl Keeper {
         let held = held.min(outrun.unwrap_or(held));
         let sets = Some((held, outrun, cx.members.epochs().len()));
         if std::mem::replace(&mut self.expiry.sets, sets) != sets
-            || cx.members.has_epoch_before(held)
+            || cx.members.has_epoch_before(held.max(cx.members.first_with_room()))
         {
             cx.outputs.push_back(Output::Sets { held, outrun });
         }

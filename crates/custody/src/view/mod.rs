@@ -4,6 +4,7 @@
 //! A follower polls its [`upstreams`], which pass on a validator's view. Both produce the same
 //! [`View`], so no other module knows the difference.
 
+mod notes;
 mod pace;
 mod peers;
 mod reach;
@@ -188,10 +189,8 @@ impl Monitor {
             is_outvoted,
             confirmed_epoch,
             unknown_set_from: view.unknown_set_from,
-            shared_from: self.unknown_sets.shared_from(),
-            lacked_past: self.unknown_sets.lacked_past(),
-            missed_sets: self.unknown_sets.missed(),
             is_set_named: (is_awake && view.is_sure_of_set(members)) || confirmed_epoch.is_some(),
+            ..self.unknown_sets.standing()
         }
     }
 

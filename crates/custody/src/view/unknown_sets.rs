@@ -8,19 +8,19 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use swell_types::quorum::{self, Weight};
-use swell_types::seam::Report;
-use swell_types::wire::lookup::{Lookup, PAST_SETS_PER_MESSAGE, Setup};
+use swell_types::seam::{Report, Standing};
+use swell_types::wire::lookup::{Lookup, PAST_SETS_PER_MESSAGE, SetNotes, Setup};
 use swell_types::wire::{Control, List};
-use swell_types::{IndexSet, Membership, PeerId, Slot};
+use swell_types::{IndexSet, MAX_EXPIRED_SETS, Membership, PeerId, Slot};
 
-use super::setup;
+use super::{notes, setup};
 use crate::cx::Cx;
 use crate::links::is_follower;
 
 /// So many of one peer's sets are noted. The first and the last always are, so this node then doubts all between.
 const MAX_LACKED: usize = 64;
-/// No node holds more sets whose slots have passed.
-const MAX_PAST: usize = 256;
+/// So many of a peer's past sets are noted: all that it holds, on a chain that outruns its slots.
+const MAX_PAST: usize = 2 * MAX_EXPIRED_SETS;
 
 /// What one peer has said. It outlasts the link, and is replaced by the next link's first word.
 #[derive(Clone, Debug, Default)]
@@ -29,6 +29,7 @@ struct Word {
     lacked: BTreeSet<Slot>,
     /// Those of the latest past sets that the peer has named.
     past: BTreeSet<Slot>,
+    notes: SetNotes,
     is_outdated: bool,
 }
 
@@ -38,9 +39,11 @@ pub struct UnknownSets {
     own: Vec<Slot>,
     /// One for each admitted validator or upstream at most.
     words: BTreeMap<PeerId, Word>,
-    missed: Option<[Slot; 2]>,
-    lacked_past: Option<[Slot; 2]>,
-    shared_from: Option<Slot>,
+    /// This node's own, which every link has been told.
+    notes: SetNotes,
+    /// What those were made from: the number of sets, the oldest retained one, and the first owed slot.
+    noted_at: Option<(usize, Option<Slot>, Slot)>,
+    found: Standing,
 }
 
 /// True if a set that begins here is missing, and may have a retained or future slot.
@@ -59,6 +62,15 @@ fn are_most_in_reach(cx: &Cx, peers: &IndexSet) -> bool {
         && Weight::of(epoch, ayes).exceeds(Weight::of(epoch, noes))
 }
 
+/// True if these peers make a quorum with this node, and hold over a third of the others' stake. That can confirm
+/// what this node holds, and raises no doubt: beside a rich node they may all be liars.
+fn back_own_stake(cx: &Cx, peers: &IndexSet) -> bool {
+    let (epoch, me) = (cx.quorum.epoch(), cx.members.me());
+    !cx.is_follower()
+        && Weight::of(epoch, peers.iter().map(PeerId).chain(me)).is_quorum()
+        && cx.quorum.weight(peers).without(epoch, me).includes_honest()
+}
+
 fn tell(cx: &mut Cx, peer: PeerId, first_slots: &[Slot]) {
     for page in first_slots.chunks(PAST_SETS_PER_MESSAGE) {
         cx.send(peer, Lookup::PastSets { first_slots: List(page.to_vec()) });
@@ -66,19 +78,9 @@ fn tell(cx: &mut Cx, peer: PeerId, first_slots: &[Slot]) {
 }
 
 impl UnknownSets {
-    /// Where the first and the last of the missing sets begin.
-    pub fn missed(&self) -> Option<[Slot; 2]> {
-        self.missed
-    }
-
-    /// The same for those that have no retained slot.
-    pub fn lacked_past(&self) -> Option<[Slot; 2]> {
-        self.lacked_past
-    }
-
-    /// From this slot on, this node has all the past sets that an honest peer has.
-    pub fn shared_from(&self) -> Option<Slot> {
-        self.shared_from
+    /// What follows for this node's past sets.
+    pub fn standing(&self) -> Standing {
+        self.found
     }
 
     pub fn on_report(&mut self, cx: &mut Cx, report: &Report) {
@@ -88,6 +90,9 @@ impl UnknownSets {
                 tell(cx, *peer, &self.own);
                 self.tell_missed(cx, *peer);
                 self.tell_lacked_past(cx, *peer);
+                if self.notes != SetNotes::default() {
+                    cx.send(*peer, Lookup::SetNotes { notes: self.notes.clone() });
+                }
             }
             Report::Message(peer, message) if !is_follower(*peer) => match &**message {
                 Control::Lookup { message: Lookup::PastSets { first_slots } } => {
@@ -99,11 +104,17 @@ impl UnknownSets {
                     }
                     self.review(cx);
                 }
+                Control::Lookup { message: Lookup::SetNotes { notes } } => {
+                    self.on_named(cx, *peer, std::iter::empty());
+                    self.words.entry(*peer).or_default().notes = notes.clone();
+                    self.review(cx);
+                }
                 Control::Lookup { message: Lookup::Setup { setup } } => {
                     self.on_setup(cx, *peer, setup);
                 }
                 _ => {}
             },
+            Report::Tick(_) if self.has_term_ended(cx) => self.on_chain(cx),
             Report::LinkDown(_) | Report::Tick(_)
                 if cx.is_follower() || cx.members.is_out_of_reach() =>
             {
@@ -111,6 +122,28 @@ impl UnknownSets {
             }
             _ => {}
         }
+    }
+
+    /// True if time has ended more terms, while a set with leavers is in question. The chain may stand still.
+    fn has_term_ended(&self, cx: &Cx) -> bool {
+        self.found.lacked_leavers.is_some()
+            && self.noted_at.is_none_or(|(.., first_owed)| first_owed != notes::first_owed(cx))
+    }
+
+    fn take_notes(&mut self, cx: &mut Cx) {
+        let (members, first_owed) = (cx.members, notes::first_owed(cx));
+        let count = members.expired_since(0).len() + members.epochs().len();
+        let oldest = members.epoch_of(members.oldest_slot()).map(|it| it.first_slot());
+        let was = self.noted_at.replace((count, oldest, first_owed));
+        let has_ended = self.notes.with_leavers.0.first().is_some_and(|it| it.1 <= first_owed);
+        if was.is_some_and(|it| (it.0, it.1) == (count, oldest)) && !has_ended {
+            return;
+        }
+        let notes = notes::of(cx, &self.notes);
+        for link in cx.links.all.iter().filter(|_| notes != self.notes) {
+            cx.send(link.peer, Lookup::SetNotes { notes: notes.clone() });
+        }
+        self.notes = notes;
     }
 
     pub fn on_setup(&mut self, cx: &mut Cx, peer: PeerId, setup: &Setup) {
@@ -128,6 +161,7 @@ impl UnknownSets {
     fn on_named(&mut self, cx: &mut Cx, peer: PeerId, first_slots: impl Iterator<Item = Slot>) {
         let word = self.words.entry(peer).or_default();
         let before = word.lacked.clone();
+        let had_notes = word.is_outdated && word.notes != SetNotes::default();
         if word.is_outdated {
             *word = Word::default();
         }
@@ -137,7 +171,7 @@ impl UnknownSets {
         {
             word.lacked.remove(&second);
         }
-        if word.lacked != before || cx.is_follower() {
+        if word.lacked != before || had_notes || cx.is_follower() {
             self.review(cx);
         }
     }
@@ -155,10 +189,13 @@ impl UnknownSets {
             tell(cx, link.peer, &new);
         }
         self.own = own;
+        self.take_notes(cx);
+        let owed = members.epoch_of(members.oldest_with_epoch().min(notes::first_owed(cx)));
+        let owed = owed.map_or(members.first_with_room(), |it| it.first_slot());
         self.words.retain(|&peer, word| {
             word.lacked.retain(|&first_slot| is_lacked(members, first_slot));
-            word.past.retain(|&first_slot| first_slot >= members.epochs()[0].first_slot());
-            let is_empty = word.lacked.is_empty() && word.past.is_empty();
+            word.past.retain(|&first_slot| first_slot >= owed);
+            let is_empty = word.lacked.is_empty() && word.past.is_empty() && word.notes == SetNotes::default();
             cx.is_follower() || (!is_empty && members.admits(peer))
         });
         self.review(cx);
@@ -166,31 +203,37 @@ impl UnknownSets {
 
     /// A follower doubts only what all its upstreams name, so it also hears of the sets that this node lacks.
     fn tell_missed(&self, cx: &mut Cx, peer: PeerId) {
-        if let Some(missed) = self.missed.filter(|_| is_follower(peer)) {
+        if let Some(missed) = self.found.missed_sets.filter(|_| is_follower(peer)) {
             tell(cx, peer, &missed);
         }
     }
 
     /// Without these, a peer would take this node's past sets for all that there are.
     fn tell_lacked_past(&self, cx: &mut Cx, peer: PeerId) {
-        tell(cx, peer, self.lacked_past.as_slice().as_flattened());
+        tell(cx, peer, self.found.lacked_past.as_slice().as_flattened());
     }
 
     fn review(&mut self, cx: &mut Cx) {
-        let (before, past_before) = (self.missed, self.lacked_past);
+        let (before, past_before) = (self.found.missed_sets, self.found.lacked_past);
         let current = cx.members.current_epoch().first_slot();
-        self.missed = self.honest_span(cx, |word| word.lacked.range(..current));
+        self.found.missed_sets = self.honest_span(cx, |word| word.lacked.range(..current));
         let is_outrun = |it: &&Slot| !cx.members.has_epoch(**it) && !is_lacked(cx.members, **it);
-        self.lacked_past = self.honest_span(cx, |word| word.past.iter().filter(is_outrun));
-        for link in cx.links.all.iter().filter(|_| self.missed != before) {
+        self.found.lacked_past = self.honest_span(cx, |word| word.past.iter().filter(is_outrun));
+        for link in cx.links.all.iter().filter(|_| self.found.missed_sets != before) {
             self.tell_missed(cx, link.peer);
         }
-        for link in cx.links.all.iter().filter(|_| self.lacked_past != past_before) {
+        for link in cx.links.all.iter().filter(|_| self.found.lacked_past != past_before) {
             self.tell_lacked_past(cx, link.peer);
         }
-        self.shared_from = self.honest_min(cx, |word| {
+        let shared = |word: &Word| {
             word.past.iter().rev().take_while(|&&it| cx.members.has_epoch(it)).last().copied()
-        });
+        };
+        self.found.shared_from =
+            self.least(shared, |peers| self.include_honest(cx, peers) || back_own_stake(cx, peers));
+        self.found.lacked_leavers = notes::lacked_leavers(cx, &self.notes)
+            .or(self.honest_min(cx, |word| notes::lacked_leavers(cx, &word.notes)));
+        let unheld = |word: &Word| Some(Reverse(word.notes.unheld_before));
+        self.found.unnamed_before = self.honest_min(cx, unheld).map_or(0, |it| it.0);
         cx.env.view.unknown_set_from =
             self.honest_min(cx, |word| word.lacked.range(current..).next().copied());
     }
@@ -212,15 +255,27 @@ impl UnknownSets {
         cx: &Cx,
         value: impl Fn(&'a Word) -> Option<T>,
     ) -> Option<T> {
+        self.least(value, |peers| self.include_honest(cx, peers))
+    }
+
+    fn include_honest(&self, cx: &Cx, peers: &IndexSet) -> bool {
+        match cx.is_follower() {
+            true => self.words.keys().all(|&it| peers.contains(it.0) || cx.link(it).is_none()),
+            false => cx.quorum.includes_honest(peers) || are_most_in_reach(cx, peers),
+        }
+    }
+
+    /// The least value such that the peers which have named it, or a lesser one, are enough.
+    fn least<'a, T: Ord>(
+        &'a self,
+        value: impl Fn(&'a Word) -> Option<T>,
+        are_enough: impl Fn(&IndexSet) -> bool,
+    ) -> Option<T> {
         let named = self.words.iter().filter_map(|(&peer, word)| Some((value(word)?, peer)));
         let mut peers = IndexSet::EMPTY;
         BTreeSet::from_iter(named).into_iter().find_map(|(value, peer)| {
             peers.insert(peer.0);
-            let include_honest = match cx.is_follower() {
-                true => self.words.keys().all(|&it| peers.contains(it.0) || cx.link(it).is_none()),
-                false => cx.quorum.includes_honest(&peers) || are_most_in_reach(cx, &peers),
-            };
-            include_honest.then_some(value)
+            are_enough(&peers).then_some(value)
         })
     }
 }

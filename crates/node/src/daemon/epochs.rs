@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::error::Error;
 
-use swell_protocol::PublicKey;
+use swell_protocol::{PublicKey, Slot};
 use swell_store::Kept;
 
 use super::apart;
@@ -46,6 +46,23 @@ pub async fn check_network(node: &Node, sets: &[ValidatorSet]) -> Result<(), Box
     }
     Err("the roster has no epoch and no validator in common with this node's; fetch this network's"
         .into())
+}
+
+/// Leaves out the sets before the `oldest` that the node holds, but for those that it needs and was never given.
+pub async fn of_use(
+    node: &Node,
+    mut sets: Vec<ValidatorSet>,
+    oldest: Slot,
+) -> Result<Vec<ValidatorSet>, crate::Error> {
+    let past = sets.windows(2).map(|pair| pair[0].first_slot..pair[1].first_slot);
+    let past = Vec::from_iter(past.filter(|slots| slots.start < oldest));
+    let needed = node.ask(move |driver| {
+        let needed = past.into_iter().filter(|slots| driver.needs_past_set(slots.clone()));
+        BTreeSet::from_iter(needed.map(|slots| slots.start))
+    });
+    let needed = needed.await?;
+    sets.retain(|set| set.first_slot >= oldest || needed.contains(&set.first_slot));
+    Ok(sets)
 }
 
 /// Refuses a set that the node would refuse even if it had room.

@@ -265,11 +265,11 @@ impl Sets {
     }
 
     /// Whether a set that has no place in the sequence may be given one. It follows all but those that
-    /// only the roster file has, unless it `may_be_left_out`.
-    fn check_order(&self, first_slot: Slot, may_be_left_out: bool) -> Result<(), Error> {
+    /// only the roster file has.
+    fn check_order(&self, first_slot: Slot) -> Result<(), Error> {
         let binds = |slot: &Slot| !self.filed.contains(slot) || self.marks.given.contains(slot);
         let mut later = self.sequence.range(first_slot..).rev().map(|(&slot, _)| slot);
-        let last = later.find(|slot| !may_be_left_out && binds(slot));
+        let last = later.find(binds);
         let is_first = self.begun_by(first_slot).is_none().then(|| self.built[0]);
         last.or(is_first).map_or(Ok(()), |slot| Err(Error::EpochOrder(slot)))
     }

@@ -1,5 +1,7 @@
 //! A node that has restarted or lagged answers as its peers do.
 
+use std::time::Duration;
+
 use swell_node::*;
 
 use crate::common::{
@@ -147,4 +149,81 @@ async fn a_leaver_that_is_asked_for_a_certificate_denies_no_header() {
         let answer = nodes[4].certificate_of(block, Threshold::OneThird, Default::default()).await;
         assert!(!matches!(answer, Err(Error::NoHeader)), "slot {slot}");
     }
+}
+
+async fn wipe(cluster: &Cluster, node: &Node, slot: Slot) -> Node {
+    node.shutdown().await;
+    std::fs::remove_dir_all(cluster.data_dir(3)).unwrap();
+    let node = cluster.builder(3).start().unwrap();
+    node.advance_slot(slot).await.unwrap();
+    node
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restarted_rich_node_verifies_by_a_set_that_the_chain_has_outrun() {
+    let mut cluster = Cluster::new(4);
+    cluster.validators[3].stake *= 7;
+    let nodes = cluster.start().await;
+    let certificate = outrun(&cluster, &nodes).await;
+    nodes[2].shutdown().await;
+    let node = restart(&cluster, &nodes[3]).await;
+    eventually(async || node.verify_certificate(certificate.clone()).await.is_ok()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_lacks_the_outrun_set_of_a_leaver_calls_nothing_missing() {
+    let cluster = Cluster::new(4);
+    let nodes = cluster.start().await;
+    let leaver = Validator { key: key(4).public(), address: None, ..cluster.validators[0].clone() };
+    let sets = [
+        Cluster::set(5, &[&cluster.validators[..], &[leaver]].concat()),
+        Cluster::set(20, &cluster.validators),
+    ];
+    for (node, set) in nodes.iter().flat_map(|node| sets.iter().map(move |set| (node, set))) {
+        node.set_validators(set.clone()).await.unwrap();
+    }
+    for slot in 1..=150 {
+        advance(&nodes, slot).await;
+    }
+    let node = wipe(&cluster, &nodes[3], 150).await;
+    node.set_validators(sets[1].clone()).await.unwrap();
+    node.ready().await.unwrap();
+    let get = async || node.get(Root::from_bytes([1; 32]), Duration::from_millis(200)).await;
+    assert!(matches!(get().await, Err(Error::CatchingUp)), "the leaver may have it");
+    assert!(node.status().await.unwrap().store.fault.unwrap().contains("set of slot 5"));
+    node.set_validators(sets[0].clone()).await.unwrap();
+    eventually(async || matches!(get().await, Ok(Outcome::Missing))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wiped_node_judges_no_header_of_an_outrun_set_that_its_peers_have_no_room_for() {
+    let cluster = Cluster::new(4);
+    let nodes = cluster.start().await;
+    let header = *outrun(&cluster, &nodes).await.header();
+    for slot in 151..=560 {
+        for node in &nodes {
+            node.set_validators(Cluster::set(slot, &cluster.validators)).await.unwrap();
+        }
+        advance(&nodes, slot).await;
+    }
+    let node = wipe(&cluster, &nodes[3], 560).await;
+    for slot in 450..=560 {
+        node.set_validators(Cluster::set(slot, &cluster.validators)).await.unwrap();
+    }
+    node.ready().await.unwrap();
+    assert_eq!(header_of(&node, header.id().root).await, Some(header));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_node_takes_an_outrun_set_from_before_its_first() {
+    let cluster = Cluster::new(4);
+    let nodes = cluster.start().await;
+    let certificate = outrun(&cluster, &nodes).await;
+    nodes[3].shutdown().await;
+    std::fs::remove_dir_all(cluster.data_dir(3)).unwrap();
+    let set = |first_slot| Cluster::set(first_slot, &cluster.validators);
+    let node = cluster.builder_in(3, set(20)).slot(150).start().unwrap();
+    node.ready().await.unwrap();
+    node.set_validators(set(5).taking(Turns::Listed(vec![1]))).await.unwrap();
+    node.verify_certificate(certificate).await.unwrap();
 }

@@ -41,6 +41,11 @@ impl Membership {
         self.standing.missed_sets
     }
 
+    /// The same for the sets that a fast chain has outrun.
+    pub fn lacked_past(&self) -> Option<[Slot; 2]> {
+        self.standing.lacked_past
+    }
+
     /// The first slot of the oldest set that has begun at honest peers, and that this node lacks.
     pub fn first_unknown_set(&self) -> Option<Slot> {
         let current = self.standing.unknown_set_from.filter(|&first| first <= self.slot);
@@ -56,7 +61,13 @@ impl Membership {
 
     /// The same for the sets of slots that are no longer retained. A chain need not give those again.
     pub fn is_in_lacked_past(&self, slot: Slot) -> bool {
-        self.standing.lacked_past.is_some_and(|sets| self.may_be_in(sets, slot))
+        slot < self.standing.unnamed_before.min(self.oldest_slot())
+            || self.standing.lacked_past.is_some_and(|sets| self.may_be_in(sets, slot))
+    }
+
+    /// The first slot of a set that this node lacks, and whose leavers may still owe blocks. It cannot ask those.
+    pub fn lacked_leavers(&self) -> Option<Slot> {
+        self.standing.lacked_leavers
     }
 
     fn may_be_in(&self, [first, last]: [Slot; 2], slot: Slot) -> bool {

@@ -107,6 +107,10 @@ pub struct Standing {
     pub missed_sets: Option<[Slot; 2]>,
     /// The same for the sets that have no retained slot, though a fast chain may still owe their blocks.
     pub lacked_past: Option<[Slot; 2]>,
+    /// The first slot of such a set that has a validator who is in no later one.
+    pub lacked_leavers: Option<Slot>,
+    /// An honest validator has no room for the sets before this slot, so it cannot name those that this node lacks.
+    pub unnamed_before: Slot,
     /// From this slot on, this node has all the past sets that an honest validator has named.
     pub shared_from: Option<Slot>,
     /// True while the peers that would know of another set are within reach, and have named this node's.

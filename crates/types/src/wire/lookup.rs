@@ -39,8 +39,26 @@ wire_enum! {
         13 => AskPassed { proposer: PublicKey, slot: Slot },
         /// The answer, if it is no: the upstream has every header that the proposer will ever have for these slots.
         14 => Passed { proposer: PublicKey, slots: super::repair::Slots },
+        /// What `PastSets` does not say. It follows every change, and opens a link unless it is empty.
+        20 => SetNotes { notes: SetNotes },
     }
 }
+
+wire_struct! {
+    /// What a node knows of validator sets that its peers may not have.
+    #[derive(Default)]
+    pub struct SetNotes {
+        /// It has no room for the sets before this slot.
+        pub unheld_before: Slot,
+        /// Where the sets begin and end that have no retained slot, may still owe blocks, and have a validator who is in no later set.
+        pub with_leavers: List<(Slot, Slot), MAX_NOTED_SETS>,
+        /// The first slots of the latest sets that its operator has withdrawn.
+        pub withdrawn: List<Slot, MAX_NOTED_SETS>,
+    }
+}
+
+/// [`SetNotes`] with so many sets in each list fit one short packet.
+pub const MAX_NOTED_SETS: usize = 32;
 
 /// So many first slots fit one short packet.
 pub const PAST_SETS_PER_MESSAGE: usize = 128;

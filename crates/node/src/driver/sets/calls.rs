@@ -1,5 +1,6 @@
 //! What the driver and the handle do with the sequence.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use swell_protocol::{Absence, Epoch, Input, Slot};
@@ -34,6 +35,18 @@ impl Driver {
         self.swarm().live().members().missed_sets()
     }
 
+    fn is_named_as_lacked(&self, first_slot: Slot) -> bool {
+        let members = self.swarm().live().members();
+        members.is_in_lacked_past(first_slot) || members.lacked_leavers() == Some(first_slot)
+    }
+
+    /// True if this node was never given the set of these slots, and their blocks may still be owed.
+    pub fn needs_past_set(&self, slots: Range<Slot>) -> bool {
+        !self.has_set(slots.start)
+            && (self.swarm().live().members().oldest_with_epoch() < slots.end
+                || self.is_named_as_lacked(slots.start))
+    }
+
     /// Whether two sets were given for the current slot.
     pub fn is_set_disputed(&self) -> bool {
         let first_slot = self.sets.begun_by(self.swarm().slot());
@@ -47,10 +60,12 @@ impl Driver {
 
     /// What to tell the operator, if anything is wrong with the sets.
     pub fn fault_of_sets(&self) -> Option<String> {
-        let missed = self.swarm().live().members().first_unknown_set().map(|first| {
+        let members = self.swarm().live().members();
+        let has_room = |&first: &Slot| first >= members.first_with_room();
+        let missed = members.first_unknown_set().or(members.lacked_leavers().filter(has_room)).map(|first| {
             format!(
                 "this node lacks its peers' validator set of slot {first}, so it calls no block \
-                 missing; give it the sets of all retained slots, at a restart if they precede its first"
+                 missing; give it the sets of all retained slots, from that one on"
             )
         });
         self.sets.fault(&self.addresses, self.swarm().slot(), self.is_slot_a_guess()).or(missed)
@@ -150,9 +165,9 @@ impl Driver {
                     || self.sets.ended_before(&self.addresses, slot).is_some()
                     || self.has_gap_from(slot)
                     || self.missed_sets().is_some_and(|[_, last]| slot <= last)
-                    || self.swarm().live().members().is_in_lacked_past(slot)
+                    || self.is_named_as_lacked(slot)
                     || self.was_over_at_start(slot);
-                self.sets.check_order(slot, may_be_left_out)?;
+                if !may_be_left_out { self.sets.check_order(slot)?; }
                 self.sets.check_overlap(&self.addresses, &set)?;
                 let told = self.store().told().filter(|_| self.is_slot_a_guess()).unwrap_or(0);
                 self.addresses.check_room(self.sets.terms.calendar, now.max(told), &set)?;
@@ -186,6 +201,15 @@ impl Driver {
         self.sets.save(self.addresses.unexpired(), self.addresses.epochs()[0].first_slot())
     }
 
+    /// A start reads only some of the sets that have no retained slot. Peers name those that are still owed.
+    fn outrun_sets_to_read(&self) -> impl Iterator<Item = Slot> {
+        let members = self.swarm().live().members();
+        let named = members.lacked_past().into_iter();
+        let named = named.flat_map(|[first, last]| self.sets.sequence.range(first..=last).rev());
+        let sound = named.filter(|it| *it.1 == State::Sound).map(|it| *it.0);
+        sound.filter(|&slot| slot >= members.held_from() && !members.has_epoch(slot)).take(AHEAD)
+    }
+
     /// Another directory has taken the place of the one that was listed.
     pub(in crate::driver) fn list_sets_again(&mut self) {
         self.sets.unlisted = Some("the data directory has been replaced".into());
@@ -201,6 +225,7 @@ impl Driver {
         let ahead = if self.is_slot_a_guess() && seats >= MAX_SPARE_SEATS { 1 } else { AHEAD };
         let mut wanted = sets.wanted(&self.addresses, self.swarm().slot(), ahead);
         wanted.extend(sets.unchecked());
+        wanted.extend(self.outrun_sets_to_read());
         let save = self.save_of_sets().ok();
         let is_urgent = !self.sets_to_read_for(self.swarm().slot()).is_empty();
         self.disk.tend_sets(is_urgent, move |store, mailer| {
