@@ -287,16 +287,23 @@ pub fn resolve(folder: &Path, path: &Path) -> Result<PathBuf, FileError> {
     }
 }
 
-/// True if the path has `$NAME`, `${NAME}` or `$(NAME)` in a name that does not exist below `folder`. A `$`
-/// right after a leading `./` is literal.
+/// True if the path has a variable in a name that does not exist below `folder`. A `$` right after a
+/// leading `./` is literal.
 fn has_variable(folder: &Path, path: &Path) -> bool {
-    let begins_one =
-        |it: &[u8]| it[0] == b'$' && (it[1].is_ascii_alphabetic() || b"_{(".contains(&it[1]));
     path.ancestors().take_while(|part| !folder.join(part).exists()).any(|part| {
-        let name = part.file_name().unwrap_or_default().as_encoded_bytes();
-        let is_literal = part.parent() == Some(Path::new(".")) && name.starts_with(b"$");
-        !is_literal && name.windows(2).any(begins_one)
+        let name = part.file_name().unwrap_or_default().to_string_lossy();
+        let is_literal = part.parent() == Some(Path::new(".")) && name.starts_with('$');
+        !is_literal && name.match_indices('$').any(|(at, _)| is_variable(&name[at + 1..], at == 0))
     })
+}
+
+/// True if a `$` before this `text` begins a variable. Within a name, one in lower case must be set, or it is a part of that name.
+fn is_variable(text: &str, begins_name: bool) -> bool {
+    let word = text.split(|it: char| !it.is_ascii_alphanumeric() && it != '_').next().unwrap_or("");
+    match text.chars().next() {
+        Some('a'..='z') => begins_name || std::env::var_os(word).is_some(),
+        first => matches!(first, Some('A'..='Z' | '_' | '{' | '(')),
+    }
 }
 
 /// Few enough digits to read aloud. They show mistakes, and are no proof against an enemy.

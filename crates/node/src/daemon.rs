@@ -106,7 +106,7 @@ async fn asked_to_stop(terminate: &mut Signal, interrupt: &mut Signal) {
 /// Runs the node and its API until SIGTERM or SIGINT. At each SIGHUP it will `reread` the config.
 pub fn run(
     daemon: Daemon,
-    mut builder: Builder,
+    builder: Builder,
     config: &ConfigFile,
     reread: impl Fn() -> Result<ConfigFile, FileError>,
 ) -> Result<(), StartError> {
@@ -127,9 +127,8 @@ pub fn run(
     let key = config::read_key(&config.key_file).ok().map(|key| key.public());
     let secrets = Arc::new(Secrets { key, token, read_only_token, tls: tls.map(|it| it.1) });
     let monitor = config.monitor.map(Server::bind_monitor).transpose()?;
-    builder.runtime = Some(runtime.handle().clone());
     runtime.block_on(async {
-        let node = builder.start()?;
+        let node = epochs::start(builder, config).await?;
         tracing::info!(
             version,
             wire = VERSIONS.end(),

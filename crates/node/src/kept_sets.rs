@@ -53,6 +53,8 @@ pub struct Save {
     pub sets: BTreeMap<Slot, Option<Arc<ValidatorSet>>>,
     /// Those of them whose files are looked at even if this process has written them before.
     pub unsaved: Vec<Slot>,
+    /// Where the sets begin whose files must go.
+    pub withdrawn: Vec<Slot>,
     pub marks: Marks,
     /// Whether that completes the first merging of the directory with the builder's sets.
     pub merges: bool,
@@ -67,6 +69,7 @@ impl Save {
     pub fn write(&self, store: &Store) -> io::Result<()> {
         let epochs = store.epochs();
         epochs.mark(&self.marks)?;
+        self.withdrawn.iter().try_for_each(|&slot| epochs.withdraw(slot))?;
         let lacking = epochs.lacking(self.sets.keys().copied())?;
         let is_due = |slot| lacking.contains(slot) || self.unsaved.contains(slot);
         for (&slot, set) in self.sets.iter().filter(|(slot, _)| is_due(slot)) {

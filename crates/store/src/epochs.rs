@@ -22,6 +22,7 @@ const SUFFIXES: [&str; 2] = [".spare.epoch", ".epoch"];
 
 const MARK_SUFFIX: &str = ".deleted";
 const GIVEN_SUFFIX: &str = ".given";
+const FILED_SUFFIX: &str = ".filed";
 const MERGED: &str = "sets.merged";
 
 /// Twice the longest description that a node takes. A longer file is damaged.
@@ -45,6 +46,8 @@ pub struct Marks {
     pub deleted: Option<[Slot; 2]>,
     /// Sets begin here that cannot be withdrawn. One whose file has gone is lost.
     pub given: BTreeSet<Slot>,
+    /// A roster file has given sets that begin here. One whose file has gone is withdrawn.
+    pub filed: BTreeSet<Slot>,
     /// Whether the files have been merged with a roster. Earlier releases let that overrule them, so until
     /// then one may be stale.
     pub are_merged: bool,
@@ -55,6 +58,7 @@ impl Marks {
     pub fn add(&mut self, other: Self) {
         self.deleted = span(self.deleted.into_iter().chain(other.deleted).flatten());
         self.given.extend(other.given);
+        self.filed.extend(other.filed);
         self.are_merged |= other.are_merged;
     }
 
@@ -122,6 +126,7 @@ impl Epochs {
         Ok(Marks {
             deleted: span(names.iter().filter_map(|name| marked_by(name)).flatten()),
             given: ending(GIVEN_SUFFIX).collect(),
+            filed: ending(FILED_SUFFIX).collect(),
             are_merged: names.iter().any(|name| name == MERGED),
         })
     }
@@ -131,6 +136,8 @@ impl Epochs {
         let had = self.marks()?;
         let given = marks.given.difference(&had.given);
         let mut names = Vec::from_iter(given.map(|slot| format!("{slot}{GIVEN_SUFFIX}")));
+        names
+            .extend(marks.filed.difference(&had.filed).map(|slot| format!("{slot}{FILED_SUFFIX}")));
         if let Some([first, last]) = marks.deleted
             && had.deleted.is_none_or(|[least, most]| first < least || most < last)
         {
@@ -179,11 +186,22 @@ impl Epochs {
         Ok(())
     }
 
+    /// Deletes the files of the set that begins at `first_slot`, durably.
+    pub fn withdraw(&self, first_slot: Slot) -> io::Result<()> {
+        let mut synced = locked(&self.synced);
+        synced.remove(&first_slot);
+        let listed = self.disk.list()?;
+        let mut files = listed.iter().filter(|name| slot_of(name) == Some(first_slot));
+        files.try_for_each(|name| self.disk.remove(name))?;
+        self.disk.sync_names()
+    }
+
     /// Deletes the sets that began before `oldest`, and all earlier marks, once one mark for them all
     /// is durable.
     fn delete(&self, listed: &[String], oldest: Slot) -> io::Result<()> {
         let old = |name: &String| {
-            slot_of(name).or(slot_before(name, GIVEN_SUFFIX)).filter(|&slot| slot < oldest)
+            let marked = slot_before(name, GIVEN_SUFFIX).or(slot_before(name, FILED_SUFFIX));
+            slot_of(name).or(marked).filter(|&slot| slot < oldest)
         };
         let marked = listed.iter().filter_map(|name| marked_by(name)).flatten();
         let Some([first, last]) =

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use swell_node::DrainStatus;
+use ureq::http::Method;
 
 use crate::client::{Client, Reply, Target, refusal};
 
@@ -37,15 +38,16 @@ pub fn run(args: Args) -> Result<ExitCode> {
         writeln!(out, "the validator is not draining; do not wipe its disk")?;
         return Ok(ExitCode::SUCCESS);
     }
-    let mut status = status_of(client.post(PATH, &[])?)?;
+    let left = || Duration::from_secs(args.timeout.into()).saturating_sub(began.elapsed());
+    let mut status = status_of(client.ask_within(Method::POST, PATH, left())?)?;
     while !status.safe_to_wipe {
         ensure!(status.draining, "the drain has been cancelled; do not wipe the disk");
-        if began.elapsed() >= Duration::from_secs(args.timeout.into()) {
+        if left().is_zero() {
             status.roots.iter().try_for_each(|root| writeln!(out, "{root}"))?;
             bail!(swell_node::Error::NotDrained(status.roots));
         }
         std::thread::sleep(POLL);
-        status = status_of(client.get(PATH)?)?;
+        status = status_of(client.ask_within(Method::GET, PATH, left())?)?;
     }
     writeln!(out, "safe to wipe: all that this validator has confirmed is confirmed elsewhere")?;
     Ok(ExitCode::SUCCESS)

@@ -2,6 +2,8 @@
 //!
 //! A chain need give a new node only the sets of the retained slots, though a fast chain owes older blocks too.
 //! That does no harm unless such a set has a *leaver*, a validator who is in no later set: nobody else may hold its blocks.
+//!
+//! A node also notes the sets that its operator has withdrawn, since a peer's backup may bring one back.
 
 use swell_types::wire::List;
 use swell_types::wire::lookup::{MAX_NOTED_SETS, SetNotes};
@@ -34,11 +36,11 @@ pub fn of(cx: &Env, earlier: &SetNotes) -> SetNotes {
     with_leavers.reverse();
     // Whoever lacks some is likeliest to lack the oldest.
     with_leavers.truncate(MAX_NOTED_SETS);
-    let withdrawn = earlier.withdrawn.0.iter().filter(|&&it| !members.has_epoch(it));
+    let withdrawn = cx.config.withdrawn_sets.iter().rev().filter(|&&it| !members.has_epoch(it));
     SetNotes {
         unheld_before: members.first_with_room(),
         with_leavers: List(with_leavers),
-        withdrawn: List(withdrawn.copied().collect()),
+        withdrawn: List(withdrawn.copied().take(MAX_NOTED_SETS).collect()),
     }
 }
 

@@ -195,7 +195,8 @@ impl UnknownSets {
         self.words.retain(|&peer, word| {
             word.lacked.retain(|&first_slot| is_lacked(members, first_slot));
             word.past.retain(|&first_slot| first_slot >= owed);
-            let is_empty = word.lacked.is_empty() && word.past.is_empty() && word.notes == SetNotes::default();
+            let is_empty =
+                word.lacked.is_empty() && word.past.is_empty() && word.notes == SetNotes::default();
             cx.is_follower() || (!is_empty && members.admits(peer))
         });
         self.review(cx);
@@ -232,10 +233,32 @@ impl UnknownSets {
             self.least(shared, |peers| self.include_honest(cx, peers) || back_own_stake(cx, peers));
         self.found.lacked_leavers = notes::lacked_leavers(cx, &self.notes)
             .or(self.honest_min(cx, |word| notes::lacked_leavers(cx, &word.notes)));
+        self.found.withdrawn_set = self.withdrawn_set(cx);
         let unheld = |word: &Word| Some(Reverse(word.notes.unheld_before));
         self.found.unnamed_before = self.honest_min(cx, unheld).map_or(0, |it| it.0);
         cx.env.view.unknown_set_from =
             self.honest_min(cx, |word| word.lacked.range(current..).next().copied());
+    }
+
+    /// The last of this node's sets that so many peers have withdrawn that one of them is honest.
+    fn withdrawn_set(&self, cx: &Cx) -> Option<Slot> {
+        let mut named = BTreeMap::<Slot, IndexSet>::new();
+        for (peer, word) in &self.words {
+            for &slot in word.notes.withdrawn.0.iter().filter(|&&it| cx.members.has_epoch(it)) {
+                named.entry(slot).or_default().insert(peer.0);
+            }
+        }
+        // The stakes of the set in question may be the very mistake, so those before it count.
+        let are_enough = |slot: Slot, peers: &IndexSet| match cx.is_follower() {
+            true => self.include_honest(cx, peers),
+            false => {
+                (cx.members.epoch_of(slot.saturating_sub(1)))
+                    .or(Some(cx.quorum.epoch()))
+                    .is_some_and(|it| Weight::of(it, peers.iter().map(PeerId)).includes_honest())
+                    || cx.quorum.is_sample_carried(|it| peers.contains(it.0))
+            }
+        };
+        named.into_iter().rfind(|(slot, peers)| are_enough(*slot, peers)).map(|it| it.0)
     }
 
     /// The first and the last of those among each peer's `sets` that an honest peer must have named.

@@ -230,8 +230,12 @@ impl Promises {
                 self.sets.extend(kept.is_ok().then_some(slot));
             }
             // A gap is marked, and a set is deleted when it has expired.
-            let marks =
-                swell_store::Marks { deleted: Some([1, 2]), given: [2].into(), are_merged: true };
+            let marks = swell_store::Marks {
+                deleted: Some([1, 2]),
+                given: [2].into(),
+                filed: [3].into(),
+                are_merged: true,
+            };
             store.epochs().mark(&marks).ok();
             store.epochs().keep(0, b"expired", 1).ok();
             store.epochs().keep(3, b"the next", 1).ok();

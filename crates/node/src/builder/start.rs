@@ -73,6 +73,7 @@ impl Builder {
         let mut sets = Sets::new(terms, &self.sets, self.source);
         let needed = held.into_iter();
         let in_use = sets.open(&store, self.sets, slot, needed);
+        config.withdrawn_sets = sets.withdrawn();
         self.following.check_addresses(&in_use);
         let kind = if config.upstreams.is_empty() { Kind::Validator } else { Kind::Follower };
         let mut transport = Transport::new(&config.chain, &config.key, kind, socket);

@@ -1,7 +1,8 @@
-//! What a reload checks before it takes any epoch, since none can be taken back.
+//! What a reload checks before it takes any epoch, since none can be taken back, and a start that is rid of withdrawn ones.
 
 use std::collections::BTreeSet;
 use std::error::Error;
+use std::time::{Duration, Instant};
 
 use swell_protocol::{PublicKey, Slot};
 use swell_store::Kept;
@@ -11,9 +12,33 @@ use crate::handle::{Node, permit};
 use crate::kept_sets;
 use crate::status::Mismatch;
 use crate::validators::ValidatorSet;
+use crate::{Builder, ConfigFile, StartError};
 
 /// So many of the newest sets that only the disk has are compared. A large one takes a second to read.
 const MAX_READ_SETS: usize = 32;
+
+/// How long peers get to say that a set has been withdrawn, and how often the start looks.
+const PEERS_WORD: (Duration, Duration) = (Duration::from_secs(3), Duration::from_millis(20));
+
+/// Starts the node. If its disk has a set that peers have withdrawn, it starts again without that one, before
+/// any client has told it anything. If they say so only later, its status asks for a restart.
+pub async fn start(mut builder: Builder, config: &ConfigFile) -> Result<Node, StartError> {
+    loop {
+        builder.runtime = Some(tokio::runtime::Handle::current());
+        let (node, began) = (builder.start()?, Instant::now());
+        loop {
+            match node.ask(|driver| driver.has_dropped_set()).await {
+                Ok(Some(true)) => break,
+                Ok(None) if began.elapsed() < PEERS_WORD.0 => {
+                    tokio::time::sleep(PEERS_WORD.1).await
+                }
+                _ => return Ok(node),
+            }
+        }
+        node.shutdown().await;
+        builder = Builder::from_config(config)?;
+    }
+}
 
 /// Refuses what may be another network's file. The newest epoch that both have decides, since an earlier
 /// one may be a mistake that a later one has mended. Without such an epoch, they must share a validator.

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use swell_protocol::{Calendar, Epoch, PeerId, PublicKey, Slot};
 
 use super::inbox::Mailer;
+use super::sets::Source;
 use crate::error::Error;
 use crate::followers::Upstream;
 use crate::prints::EpochPrint;
@@ -133,9 +134,12 @@ impl AddressBook {
         calendar: Calendar,
         slot: Slot,
         set: &ValidatorSet,
+        source: Source,
     ) -> Result<(), Error> {
         let future = self.epochs.iter().filter(|epoch| epoch.first_slot() > slot).count();
-        let is_far = set.first_slot > slot && future >= MAX_FUTURE_EPOCHS;
+        // A chain can give a refused set again when its time comes, but nothing reloads a roster.
+        let is_far =
+            source == Source::Chain && set.first_slot > slot && future >= MAX_FUTURE_EPOCHS;
         let retained = self.epochs.len() - self.over_by(calendar.oldest(slot));
         let most =
             (LARGE_EPOCHS.1 / self.latest.key_count()).clamp(LARGE_EPOCHS.0, MAX_RETAINED_EPOCHS);

@@ -77,6 +77,8 @@ enum State {
     Lost,
     /// The builder has one set here, and the disk another.
     Disputed,
+    /// Only the disk had it, and peers have withdrawn it. It stays in memory until a restart.
+    Withdrawn { has_file: bool },
 }
 
 pub struct Sets {
@@ -162,6 +164,19 @@ impl Sets {
             tracing::info!(sets = others, "using validator sets from the data directory");
         }
         sets.into_values().collect()
+    }
+
+    /// The sets that a roster file once gave, and that neither it nor the disk has any more.
+    pub fn withdrawn(&self) -> Vec<Slot> {
+        self.marks.filed.iter().copied().filter(|it| !self.sequence.contains_key(it)).collect()
+    }
+
+    /// True for a set that an earlier roster file gave, and the present one leaves out. Either the old file
+    /// has been put back, which withdraws nothing, or the disk is from before a withdrawal.
+    fn is_left_out(&self, first_slot: Slot) -> bool {
+        self.filed.first().is_some_and(|&first| first < first_slot)
+            && !self.filed.contains(&first_slot)
+            && !self.marks.given.contains(&first_slot)
     }
 
     fn on_listed(&mut self, listing: Listing) {
@@ -255,7 +270,7 @@ impl Sets {
                 };
                 // Whoever deletes a file that does not read is not withdrawing its set.
                 self.marks.given.extend(set.is_none().then_some(slot));
-                if *state != State::Disputed {
+                if !matches!(state, State::Disputed | State::Withdrawn { .. }) {
                     *state = now;
                 }
                 set?
@@ -310,7 +325,12 @@ impl Sets {
             self.sequence.keys().nth_back(MAX_KEPT - 1).map_or(0, |&it| it.min(oldest));
         let unsaved = self.unsaved.keys().copied().filter(|it| sets.contains_key(it)).collect();
         let merges = !self.marks.are_merged && self.unchecked().next().is_none();
-        Ok(Save { sets, unsaved, merges, is_awaited: false, marks: self.marks.clone(), first_kept })
+        let later = sets.keys().rev().copied().filter(|&it| it > self.built[0]);
+        let filed = later.filter(|it| self.filed.contains(it)).take(AHEAD).collect();
+        let marks = Marks { filed, ..self.marks.clone() };
+        let doomed = self.sequence.iter().filter(|it| *it.1 == State::Withdrawn { has_file: true });
+        let withdrawn = doomed.map(|it| *it.0).collect();
+        Ok(Save { sets, unsaved, withdrawn, merges, is_awaited: false, marks, first_kept })
     }
 
     fn check_listed(&self) -> Result<(), Error> {
@@ -323,6 +343,11 @@ impl Sets {
         if outcome.is_ok() {
             self.marks.are_merged |= save.merges;
             self.unsaved.retain(|slot, _| !save.unsaved.contains(slot));
+            for slot in &save.withdrawn {
+                if let Some(State::Withdrawn { has_file }) = self.sequence.get_mut(slot) {
+                    *has_file = false;
+                }
+            }
             for (slot, _) in self.sequence.extract_if(..save.first_kept, |_, _| true) {
                 self.marks.given.remove(&slot);
                 self.marks.add(Marks { deleted: Some([slot; 2]), ..Marks::default() });
@@ -347,7 +372,7 @@ impl Sets {
     /// set that is unfit for it stays so.
     fn is_lacking(&self, book: &AddressBook, first_slot: Slot) -> bool {
         match self.sequence[&first_slot] {
-            State::Disputed => true,
+            State::Disputed | State::Withdrawn { .. } => true,
             State::Lost => self.terms.follower.is_none(),
             State::Sound | State::Unread(_) => {
                 book.set(first_slot).is_none() || self.is_disputed(book, first_slot)
@@ -427,6 +452,10 @@ impl Sets {
                  in its slots; give it again"
             )),
             State::Disputed => Some(Mismatch::Conflict(slot).to_string()),
+            State::Withdrawn { .. } => Some(format!(
+                "peers have withdrawn the validator set of slot {slot}, and this node signs nothing in \
+                 its slots; restart it"
+            )),
         };
         let deleted = || {
             let [first, last] = self.deleted(self.begun_by(now)?, now).filter(|_| !is_guess)?;

@@ -8,7 +8,7 @@
 //! All connections share a thread. So after its first request a stranger is served only in its turn,
 //! and the turns of all strangers together come at a bounded rate.
 //!
-//! A connection that the node ends still brings its client the last word. After a refusal the rest of the
+//! A connection that the node ends still brings its client the last word. After an early answer the rest of the
 //! body is read and dropped, and a stream of events has room kept for a last `lagged`.
 
 mod refusals;
@@ -78,6 +78,9 @@ const TRUSTED_IDLE: Duration = Duration::from_secs(11 * 60);
 /// How often a client whose request waits is looked for.
 const LOOK: Duration = Duration::from_secs(2);
 
+/// How often the kernel is asked how far a remote client has come, while a write is blocked.
+const DELIVERY_LOOK: Duration = Duration::from_millis(500);
+
 /// A client that has sent this much ahead of a request that waits may have filled the socket.
 const FAR_AHEAD_BYTES: u64 = 32 << 10;
 
@@ -128,8 +131,8 @@ struct Activity {
     has_slow_answer: bool,
     /// Whether its last request has a body. If not, whatever is unread was sent ahead.
     has_body: bool,
-    /// Whether its last request had a body and was refused, perhaps before all of that had come.
-    is_refused: bool,
+    /// True if its last request was answered before all of it had been read.
+    has_unread_body: bool,
     /// When it was accepted, or last took some of an answer. Bytes that it sends do not count, or a
     /// request that drips in could last for ever.
     active_at: Instant,
@@ -137,6 +140,8 @@ struct Activity {
     blocked_since: Option<Instant>,
     /// When it last made progress in either direction, and the bytes that have moved since.
     progress: (Instant, usize),
+    /// What the kernel has yet to deliver to a remote client, while a write is blocked.
+    undelivered: Option<usize>,
 }
 
 /// While this lives, its connection is not idle, however long the node has nothing to write.
@@ -167,9 +172,23 @@ impl Connection {
         locked(&self.activity).access
     }
 
-    /// When it last completed another [`PROGRESS_BYTES`].
+    /// When it last completed another [`PROGRESS_BYTES`], or a remote client last acknowledged some.
     pub fn progressed_at(&self) -> Instant {
         locked(&self.activity).progress.0
+    }
+
+    /// Where many answers share a slow path, each one's writes are far apart. Only the kernel sees that they move.
+    async fn follow_delivery(&self, stream: &Mutex<Box<dyn Stream>>) {
+        loop {
+            sleep(DELIVERY_LOOK).await;
+            let (stream, mut activity) = (locked(stream), locked(&self.activity));
+            let undelivered = activity.blocked_since.and_then(|_| stream.undelivered());
+            let before = std::mem::replace(&mut activity.undelivered, undelivered);
+            if undelivered.is_some() && undelivered < before {
+                (activity.blocked_since, activity.progress.0) =
+                    (Some(Instant::now()), Instant::now());
+            }
+        }
     }
 
     fn note_moved(&self, bytes: usize) {
@@ -462,8 +481,8 @@ async fn converse(
             answer.await.map(|mut answer| {
                 let mut activity = locked(&connection.activity);
                 (activity.is_waiting, activity.active_at) = (false, Instant::now());
-                activity.is_refused = has_body && !answer.status().is_success();
-                if activity.is_refused && !upload.has_ended() {
+                activity.has_unread_body = has_body && !upload.has_ended();
+                if activity.has_unread_body {
                     answer
                         .headers_mut()
                         .insert(header::CONNECTION, HeaderValue::from_static("close"));
@@ -489,6 +508,7 @@ async fn converse(
             connection.pools.shed.count(reason);
         }
         () = connection.abandoned(&stream) => {}
+        () = connection.follow_delivery(&stream), if connection.is_remote => {}
         // One more poll lets a waiting request write its refusal, if the socket has room.
         () = connection.evicted() => drop(tokio::task::unconstrained(&mut http).now_or_never()),
         () = node.stopped() => {

@@ -38,6 +38,15 @@ pub trait Stream: AsyncRead + AsyncWrite + AsFd + Unpin + Send {
     /// True if the client has closed its end, whether or not all that it sent has been read.
     fn has_hung_up(&self) -> bool;
 
+    /// How many written bytes the client has not acknowledged, on systems that say.
+    #[expect(unsafe_code, reason = "rustix lacks this request")]
+    fn undelivered(&self) -> Option<usize> {
+        let (fd, mut bytes) = (std::os::fd::AsRawFd::as_raw_fd(&self.as_fd()), 0 as libc::c_int);
+        // SAFETY: the descriptor is open, and the kernel writes one `int`.
+        let outcome = unsafe { libc::ioctl(fd, libc::TIOCOUTQ, &raw mut bytes) };
+        (outcome == 0).then_some(bytes as usize)
+    }
+
     /// Sets how many bytes must be there for the socket to count as readable. A failure changes nothing.
     #[expect(unsafe_code, reason = "socket2 lacks this option")]
     fn set_low_water(&self, bytes: usize) {

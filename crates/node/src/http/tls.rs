@@ -1,5 +1,7 @@
 //! The certificate with which the API meets other hosts.
 
+mod p521;
+
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -11,6 +13,7 @@ use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{InconsistentKeys, RootCertStore, ServerConfig};
 use tokio_rustls::TlsAcceptor;
 
+pub use self::p521::tls_provider;
 use super::locked;
 use crate::config::{
     ConfigFile, FileError, read_fresh_secret, read_secret, read_text, read_text_again,
@@ -79,21 +82,24 @@ fn pair(
     let key = PrivateKeyDer::from_pem_slice(key.as_bytes()).map_err(|_| {
         FileError::new(key_file, "it has no private key; give one in PEM, with no passphrase")
     })?;
-    #[allow(deprecated, reason = "it lacks post-quantum keys, which would take a second library")]
-    let provider = rustls::crypto::ring::default_provider();
+    let provider = tls_provider();
     let public = public_key_of(&chain[0]).map_err(|error| {
         FileError::new(cert_file, format!("it cannot be used ({error}); give an X.509 certificate"))
     })?;
     let unsuited = |error: rustls::Error| {
-        let advice = "give the key of the first certificate, in RSA, P-256, P-384 or Ed25519";
+        let advice =
+            "give the key of the first certificate, in RSA, P-256, P-384, P-521 or Ed25519";
         FileError::new(key_file, format!("it does not suit the certificate ({error}); {advice}"))
     };
-    let key = provider.key_provider.load_private_key(key).map_err(unsuited)?;
+    let key = match p521::load(&key) {
+        Some(key) => key,
+        None => provider.key_provider.load_private_key(key).map_err(unsuited)?,
+    };
     if key.public_key() != Some(public) {
         return Err(unsuited(InconsistentKeys::KeyMismatch.into()));
     }
     let certified = Arc::new(SingleCertAndKey::from(CertifiedKey::new(chain, key)));
-    let builder = ServerConfig::builder_with_provider(provider.into());
+    let builder = ServerConfig::builder_with_provider(provider);
     let builder = builder.with_safe_default_protocol_versions().map_err(unsuited)?;
     Ok(Arc::new(builder.with_no_client_auth().with_cert_resolver(certified)))
 }

@@ -195,17 +195,31 @@ async fn a_node_that_lacks_the_outrun_set_of_a_leaver_calls_nothing_missing() {
     eventually(async || matches!(get().await, Ok(Outcome::Missing))).await;
 }
 
+async fn give_410_sets(cluster: &Cluster, nodes: &[Node]) {
+    for slot in 151..=560 {
+        for node in nodes {
+            node.set_validators(Cluster::set(slot, &cluster.validators)).await.unwrap();
+        }
+        advance(nodes, slot).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "NoValidatorSet")]
+async fn known_issue_outrun_sets_an_owed_block_is_verified_however_many_have_followed() {
+    let cluster = Cluster::new(4);
+    let nodes = cluster.start().await;
+    let certificate = outrun(&cluster, &nodes).await;
+    give_410_sets(&cluster, &nodes).await;
+    nodes[0].verify_certificate(certificate).await.unwrap();
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_wiped_node_judges_no_header_of_an_outrun_set_that_its_peers_have_no_room_for() {
     let cluster = Cluster::new(4);
     let nodes = cluster.start().await;
     let header = *outrun(&cluster, &nodes).await.header();
-    for slot in 151..=560 {
-        for node in &nodes {
-            node.set_validators(Cluster::set(slot, &cluster.validators)).await.unwrap();
-        }
-        advance(&nodes, slot).await;
-    }
+    give_410_sets(&cluster, &nodes).await;
     let node = wipe(&cluster, &nodes[3], 560).await;
     for slot in 450..=560 {
         node.set_validators(Cluster::set(slot, &cluster.validators)).await.unwrap();

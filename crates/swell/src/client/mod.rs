@@ -14,7 +14,7 @@ use bytes::Bytes;
 use swell_codec::{Buffer, MAX_BLOCK_BYTES};
 use swell_node::http::model::Problem;
 use swell_node::{ConfigFile, Status, config};
-use ureq::http::{Response, StatusCode};
+use ureq::http::{Method, Request, Response, StatusCode};
 use ureq::{Agent, Body, SendBody};
 
 use self::endpoint::Endpoint;
@@ -26,7 +26,7 @@ const GRACE: Duration = Duration::from_secs(30);
 /// How long a working node may take to tell its status.
 const QUICK: Duration = Duration::from_secs(5);
 
-/// A node gets this long to tell its status, however little time its caller has left.
+/// A node gets this long to answer, however little time its caller has left.
 const LAST_CALL: Duration = Duration::from_secs(2);
 
 pub const CUT_SHORT: &str = "the validator's answer was cut short; check that it is still running, and not paused or cut off";
@@ -93,12 +93,12 @@ impl Client {
     }
 
     pub fn get(&self, path: &str) -> Result<Reply> {
-        self.get_within(path, self.agent.config().timeouts().global)
+        self.read(self.call(path), StatusCode::OK)
     }
 
     /// Gets a block, or evidence. An answer of a block's length goes straight into memory in which it can be coded.
     pub fn get_block(&self, path: &str) -> Result<Result<Bytes, Problem>> {
-        let response = self.call(path, self.agent.config().timeouts().global);
+        let response = self.call(path);
         let success = response.as_ref().ok().filter(|it| it.status() == StatusCode::OK);
         match success.and_then(|it| it.body().content_length()) {
             Some(length @ ..=MAX_BLOCK_BYTES) => {
@@ -110,13 +110,8 @@ impl Client {
         }
     }
 
-    fn get_within(&self, path: &str, timeout: Option<Duration>) -> Result<Reply> {
-        self.read(self.call(path, timeout), StatusCode::OK)
-    }
-
-    fn call(&self, path: &str, timeout: Option<Duration>) -> Result<Response<Body>, ureq::Error> {
+    fn call(&self, path: &str) -> Result<Response<Body>, ureq::Error> {
         let request = self.agent.get(self.api.url(path));
-        let request = request.config().timeout_global(timeout).build();
         request.header("Authorization", &self.authorization).call()
     }
 
@@ -170,7 +165,16 @@ impl Client {
 
     /// The same, for a caller that has only so long left.
     pub fn status_within(&self, left: Duration) -> Result<Status> {
-        status_of(self.get_within("/v1/status", Some(left.clamp(LAST_CALL, GRACE)))?)
+        status_of(self.ask_within(Method::GET, "/v1/status", left)?)
+    }
+
+    /// A quick request with no body, for a caller that has only so long left.
+    pub fn ask_within(&self, method: Method, path: &str, left: Duration) -> Result<Reply> {
+        let request = Request::builder().method(method).uri(self.api.url(path));
+        let request = request.header("Authorization", &self.authorization).body(&[][..])?;
+        let request = self.agent.configure_request(request);
+        let request = request.timeout_global(Some(left.clamp(LAST_CALL, GRACE))).build();
+        self.read(self.agent.run(request), StatusCode::OK)
     }
 
     fn read(

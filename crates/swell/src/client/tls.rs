@@ -16,7 +16,7 @@ use rustls::{
     ClientConfig, ClientConnection, DigitallySignedStruct, RootCertStore, SignatureScheme,
     StreamOwned,
 };
-use swell_node::http::{public_key_of, read_certificates};
+use swell_node::http::{public_key_of, read_certificates, tls_provider};
 use ureq::Error;
 use ureq::unversioned::transport::{
     Buffers, ConnectionDetails, Connector, LazyBuffers, NextTimeout, Transport, TransportAdapter,
@@ -34,11 +34,7 @@ impl TlsConnector {
             Some(_) => pinned.clone(),
             None => rustls_native_certs::load_native_certs().certs,
         });
-        #[allow(
-            deprecated,
-            reason = "it lacks post-quantum keys, which would take a second library"
-        )]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let provider = tls_provider();
         let usual =
             WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone()).build();
         let usual = usual.context("no certificate is trusted; give --ca-file")?;

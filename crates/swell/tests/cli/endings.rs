@@ -111,3 +111,13 @@ fn a_reader_waits_for_memory() {
     let read = network.output("read 9 @0");
     assert!(read.stdout == vec![9; BYTES], "{}", String::from_utf8_lossy(&read.stderr));
 }
+
+#[test]
+fn a_drain_of_a_paused_node_ends_at_its_timeout() {
+    let network = Network::init(1, "");
+    let running = network.start(0..1);
+    running[0].signal(Signal::STOP);
+    let began = std::time::Instant::now();
+    network.fails("drain --timeout 2 @0", "paused or stuck");
+    assert!(began.elapsed() < Duration::from_secs(25));
+}

@@ -151,3 +151,12 @@ fn certificates_that_each_fill_the_memory_wait_for_their_set_side_by_side() {
     // Each waits for 2 s. If they took turns at that, no two would end so close together.
     assert!(ends.windows(2).any(|it| (it[1] - it[0]).as_millis() < 1500), "{ends:?}");
 }
+
+#[test]
+fn a_folder_with_a_dollar_inside_its_name_is_made_unless_that_is_a_variable() {
+    let network = Network::empty();
+    let mut join = network.command("join --behind-nat --out vol$a/new");
+    assert!(!join.env("a", "1").output().unwrap().status.success());
+    network.fails("join --behind-nat --out vol$USER/new", "not expanded");
+    network.succeeds("join --behind-nat --out vol$a/new");
+}

@@ -129,3 +129,49 @@ fn a_start_keeps_the_disks_first_epoch_if_the_rosters_is_cut_short() {
     fs::write(&path, whole).unwrap();
     network.start(0..3);
 }
+
+#[test]
+fn a_reload_takes_every_future_epoch() {
+    let (network, running) = start(50);
+    network.edit_roster(|roster| (2..40).for_each(|at| insert(roster, at, 50 * at as u64)));
+    running.signal(Signal::HUP);
+    let logged = || fs::read_to_string(network.path("log")).unwrap();
+    eventually("the reload", || logged().contains("reloaded"));
+    assert_eq!(epochs(&network).len(), 40, "{}", logged());
+}
+
+#[test]
+#[should_panic(expected = "it is taken")]
+fn known_issue_cut_roster_a_first_epoch_that_is_cut_short_is_refused_on_an_empty_disk() {
+    let network = Network::init(3, "--told-slots");
+    let path = network.path("net/roster.toml");
+    let whole = fs::read_to_string(&path).unwrap();
+    let (second, _) = whole.match_indices("[[epoch.validators]]").nth(1).unwrap();
+    fs::write(&path, &whole[..second]).unwrap();
+    assert!(RosterFile::load(&path).is_err(), "it is taken");
+}
+
+/// Four nodes take an epoch, and the old roster is put back. Some of them also have its file deleted.
+fn epochs_after_withdrawal_at(nodes: std::ops::Range<usize>) -> Vec<u64> {
+    let network = Network::init(4, "--told-slots");
+    let roster = fs::read(network.path("net/roster.toml")).unwrap();
+    network.succeeds("roster change net/roster.toml --at-slot 10");
+    drop(network.start(0..4));
+    fs::write(network.path("net/roster.toml"), roster).unwrap();
+    let file = |node| network.path(format!("net/validator-{node}/data/10.epoch"));
+    let is_withdrawn = nodes.len() > 1;
+    nodes.for_each(|node| fs::remove_file(file(node)).unwrap());
+    let _peers = network.start(1..4);
+    // On a slow host the peers' word comes too late for the first start.
+    let first = network.start(0..1);
+    eventually("the peers' word", || file(0).exists() != is_withdrawn);
+    drop(first);
+    let _second = network.start(0..1);
+    epochs(&network)
+}
+
+#[test]
+fn an_old_disk_loses_an_epoch_that_over_a_third_have_withdrawn() {
+    assert_eq!(epochs_after_withdrawal_at(2..4), [0]);
+    assert_eq!(epochs_after_withdrawal_at(3..4), [0, 10]);
+}

@@ -172,3 +172,25 @@ fn a_certificate_of_version_1_is_served_but_only_with_its_own_key() {
     let https = format!("--api https://localhost:{}", network.port + 9);
     network.succeeds(&format!("status {https} --ca-file tls.crt {FULL}"));
 }
+
+#[test]
+fn a_key_on_p521_is_served_in_either_format() {
+    let network = Network::init(1, "--told-slots");
+    certify(&network, "tls", "-pkeyopt ec_paramgen_curve:P-521");
+    certify(&network, "other", "-pkeyopt ec_paramgen_curve:P-521");
+    let status = format!("status --api https://localhost:{} {FULL}", network.port + 9);
+    for _ in ["PKCS 8", "SEC 1"] {
+        let _running = start(&network);
+        network.succeeds(&format!("{status} --ca-file tls.crt"));
+        network.fails(&format!("{status} --ca-file other.crt"), "give --ca-file");
+        openssl(&network, "ec -in tls.key -out tls.key");
+    }
+}
+
+#[test]
+#[should_panic(expected = "does not suit")]
+fn known_issue_tls_key_on_ed448_is_taken() {
+    let network = Network::empty();
+    openssl(&network, "req -x509 -newkey ed448 -noenc -subj /CN=a -keyout a.key -out a.crt");
+    swell_node::http::Tls::load(&network.path("a.crt"), &network.path("a.key")).unwrap();
+}

@@ -70,6 +70,11 @@ impl Membership {
         self.standing.lacked_leavers
     }
 
+    /// The first slot of a set that this node has, and that honest peers have withdrawn.
+    pub fn withdrawn_set(&self) -> Option<Slot> {
+        self.standing.withdrawn_set
+    }
+
     fn may_be_in(&self, [first, last]: [Slot; 2], slot: Slot) -> bool {
         first <= slot && self.epoch_of(slot).is_none_or(|own| own.first_slot() < last)
     }

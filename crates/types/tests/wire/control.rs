@@ -47,6 +47,16 @@ fn lookups(header: Header, receipt: &Receipt) -> Vec<(&'static str, Control)> {
         ("Lookup::Summary", Lookup::Summary { nonce: None, summary }),
         ("Lookup::Linked", Lookup::Linked { set: 7, positions: List(vec![1, 300]) }),
         ("Lookup::PastSets", Lookup::PastSets { first_slots: List(vec![10, 300]) }),
+        (
+            "Lookup::SetNotes",
+            Lookup::SetNotes {
+                notes: SetNotes {
+                    unheld_before: 5,
+                    with_leavers: List(vec![(10, 300)]),
+                    withdrawn: List(vec![400]),
+                },
+            },
+        ),
         ("Lookup::AskPassed", Lookup::AskPassed { proposer: header.proposer, slot: 300 }),
         (
             "Lookup::Passed",

@@ -16,6 +16,22 @@ impl Driver {
     pub fn lacks_set(&self, slot: Slot) -> bool {
         self.sets.lacks(&self.addresses, slot, self.swarm().slot())
             || self.swarm().live().members().is_in_unknown_set(slot)
+            || self.withdrawn_set().is_some_and(|it| self.sets.begun_by(slot) == Some(it))
+    }
+
+    /// A set that peers have withdrawn, and that only this node's disk has brought back.
+    fn withdrawn_set(&self) -> Option<Slot> {
+        self.swarm().live().members().withdrawn_set().filter(|&it| self.sets.is_left_out(it))
+    }
+
+    /// True if a withdrawn set has left the disk, so that a restart is rid of it. There is no answer while
+    /// peers may yet name one.
+    pub fn has_dropped_set(&self) -> Option<bool> {
+        let (sets, dropped) = (&self.sets, State::Withdrawn { has_file: false });
+        let has_dropped = sets.sequence.values().any(|it| *it == dropped);
+        let is_open = sets.unexpired(self.swarm().slot()).any(|it| sets.is_left_out(it.0))
+            && (self.withdrawn_set().is_some() || !self.swarm().is_ready());
+        (has_dropped || !is_open).then_some(has_dropped)
     }
 
     /// Gives the reason to ask again if any retained slot's set is lacking. A block may then be there whose header cannot be checked.
@@ -167,10 +183,12 @@ impl Driver {
                     || self.missed_sets().is_some_and(|[_, last]| slot <= last)
                     || self.is_named_as_lacked(slot)
                     || self.was_over_at_start(slot);
-                if !may_be_left_out { self.sets.check_order(slot)?; }
+                if !may_be_left_out {
+                    self.sets.check_order(slot)?;
+                }
                 self.sets.check_overlap(&self.addresses, &set)?;
                 let told = self.store().told().filter(|_| self.is_slot_a_guess()).unwrap_or(0);
-                self.addresses.check_room(self.sets.terms.calendar, now.max(told), &set)?;
+                self.addresses.check_room(self.sets.terms.calendar, now.max(told), &set, source)?;
             }
         }
         let is_new = !self.sets.sequence.contains_key(&slot);
@@ -218,6 +236,12 @@ impl Driver {
 
     /// Has the disk read the sets that are wanted, and write those that it lacks or has lost.
     pub(in crate::driver) fn tend_sets(&mut self) {
+        if let Some(slot) = self.withdrawn_set()
+            && let Some(state @ State::Sound) = self.sets.sequence.get_mut(&slot)
+        {
+            tracing::warn!(slot, "dropping a validator set that peers have withdrawn");
+            *state = State::Withdrawn { has_file: true };
+        }
         let sets = &self.sets;
         let is_unlisted = sets.unlisted.is_some();
         // What follows a guess may have expired long ago.

@@ -120,7 +120,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Explaining<S> {
             && let Some(answer) = explain(head)
         {
             self.unwritten = answer;
-            locked(&self.connection.activity).is_refused = true;
+            locked(&self.connection.activity).has_unread_body = true;
             return Poll::Ready(Ok(head.len()));
         }
         Pin::new(&mut self.socket).poll_write_vectored(context, slices)

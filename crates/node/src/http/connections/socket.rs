@@ -36,7 +36,8 @@ impl Socket {
             is_waiting: false,
             has_slow_answer: false,
             has_body: false,
-            is_refused: false,
+            has_unread_body: false,
+            undelivered: None,
             active_at: Instant::now(),
             blocked_since: None,
             progress: (Instant::now(), 0),
@@ -121,7 +122,8 @@ impl AsyncWrite for Socket {
             ready!(Pin::new(&mut *stream).poll_shutdown(context))?;
         }
         let until = lingering.get_or_insert_with(|| Box::pin(sleep(STALL)));
-        if !locked(&connection.activity).is_refused || until.as_mut().poll(context).is_ready() {
+        if !locked(&connection.activity).has_unread_body || until.as_mut().poll(context).is_ready()
+        {
             return Poll::Ready(Ok(()));
         }
         let mut unread = [std::mem::MaybeUninit::uninit(); BUFFER_BYTES];

@@ -69,3 +69,13 @@ fn more_receipts_than_the_set_has_validators_are_refused_before_they_are_decoded
         assert_eq!(api.refusal("POST", &path, body), "422 bad_certificate");
     }
 }
+
+#[test]
+fn a_success_that_leaves_the_body_unread_reaches_its_client_and_says_that_the_connection_ends() {
+    let served = serve(1);
+    let body = "x".repeat(20_000_000);
+    let head = format!("Authorization: Bearer {TOKEN}\r\nContent-Length: {}", body.len());
+    let request = format!("POST /v1/slots/1 HTTP/1.1\r\n{head}\r\n\r\n{body}");
+    let (head, _) = last_answer(served.apis[0], &[&request]);
+    assert!(head.starts_with("204") && head.contains("connection: close"), "{head}");
+}
