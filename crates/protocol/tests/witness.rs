@@ -1,4 +1,4 @@
-//! What passes between custody's files and the signer's record.
+//! What passes between custody's files and the signer's record, and what a node says before it has either.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,9 +7,7 @@ use swell_codec::Commitment;
 use swell_protocol::custody::DiskNews;
 use swell_protocol::*;
 
-/// A crash can take a span that was waiting to be written, and leave its header in custody.
-#[test]
-fn an_old_header_in_custody_enters_the_witness_record_at_the_start() {
+fn started(follows_clock: bool) -> (Swarm, ChainId, [SecretKey; 2]) {
     let (chain, keys) = (ChainId::named("test"), [1, 2].map(|it| SecretKey::from_bytes([it; 32])));
     let validator = |key: &SecretKey| {
         let (address, up_mbps, down_mbps, region) = Default::default();
@@ -17,9 +15,26 @@ fn an_old_header_in_custody_enters_the_witness_record_at_the_start() {
     };
     let roster = Roster::new(keys.iter().map(validator).collect()).unwrap();
     let epoch = Epoch::first(0, roster, [0; 32], Arc::new(Listed(vec![1])));
-    let config = Config::new(chain, keys[0].clone(), [0; 32]);
-    let mut swarm = Swarm::new(config, Tuning::default(), epoch.into(), 50, Time::ZERO);
+    let config = Config {
+        slots_follow_clock: follows_clock,
+        ..Config::new(chain, keys[0].clone(), [0; 32])
+    };
+    (Swarm::new(config, Tuning::default(), epoch.into(), 50, Time::ZERO), chain, keys)
+}
 
+#[test]
+fn a_node_that_has_heard_nobody_refuses_no_later_told_slot_for_good() {
+    let refusal =
+        |follows_clock, slot| started(follows_clock).0.may_publish(Time::ZERO, slot, 1, None);
+    assert_eq!(refusal(false, 3000), Err(PublishError::CatchingUp));
+    assert_eq!(refusal(false, 50), Err(PublishError::OutOfTurn(50)));
+    assert_eq!(refusal(true, 3000), Err(PublishError::OutOfTurn(3000)));
+}
+
+/// A crash can take a span that was waiting to be written, and leave its header in custody.
+#[test]
+fn an_old_header_in_custody_enters_the_witness_record_at_the_start() {
+    let (mut swarm, chain, keys) = started(true);
     let commitment = Commitment::new(9, [1; 32]).unwrap();
     let header = Header::sign(&chain, &keys[1], 5, commitment);
     let claims = vec![(Claim::Published { header }, Duration::ZERO)];

@@ -1,5 +1,6 @@
 //! The signing rule, and the state of the process that applies it.
 
+mod disk;
 mod election;
 mod stop;
 
@@ -13,13 +14,11 @@ use swell_types::wire::Control;
 use swell_types::wire::grants::{Holder, Terms};
 use swell_types::wire::signing::{Continuity, Signing, Testimony};
 use swell_types::{
-    Checked, ClaimKey, Config, FollowerId, Header, Membership, PeerId, PublishError, Slot, Span,
-    Time,
+    Checked, Config, FollowerId, Header, Membership, PeerId, PublishError, Slot, Time,
 };
 
 use self::election::Contact;
 use crate::grants::claimant::Claimant;
-use crate::grants::grantor::GrantNews;
 use crate::grants::{Grants, taken};
 use crate::inquiry::Inquiry;
 use crate::slots::{coming_turns, could_sign, is_guessed, near_turns};
@@ -288,7 +287,10 @@ impl Signer {
     /// Must come before the witness answers anybody.
     fn update_authority(&mut self, now: Time, members: &Membership) {
         let has_asked = self.has_evidence(now);
+        let cx = cx!(self, now, members);
+        let has_all_votes = self.witness.has_no_gap(cx) && !self.claimant.is_copy;
         let (grantor, role) = (&mut self.witness.grantor, self.claimant.role);
+        grantor.has_all_votes = has_all_votes;
         grantor.authority = self.grants.authority(now, role, has_asked, members);
         grantor.has_twin = self.grants.has_twin(now, role);
     }
@@ -511,14 +513,6 @@ impl Signer {
         }
     }
 
-    /// Takes a header from custody's files. Its span may not have been written before the last process ended.
-    pub fn on_stored_header(&mut self, now: Time, members: &Membership, header: Header) {
-        if !matches!(self.state, State::Follower) {
-            self.witness.records.add(now, members, header);
-            self.witness.has_restarted = true;
-        }
-    }
-
     /// The slot, a proposer or a set has changed.
     pub fn on_chain(&mut self, now: Time, members: &Membership) {
         let mut held = members.expired_since(0).iter().chain(members.epochs());
@@ -534,45 +528,9 @@ impl Signer {
         self.review(now, members);
     }
 
-    /// An earlier process has been in this slot, and in no later one.
-    pub fn on_reached(&mut self, slot: Slot) {
-        self.witness.grantor.reached = self.witness.grantor.reached.max(slot);
-        self.witness.grantor.stopped_in = self.witness.grantor.stopped_in.max(Some(slot));
-    }
-
     /// Takes what peers have shown of this node's slot and validator set.
     pub fn on_standing(&mut self, standing: Standing) {
         self.standing = standing;
-    }
-
-    /// Takes what the disk has of [`Output::Witnessed`], and whether it may have more.
-    pub fn on_read(&mut self, members: &Membership, spans: &[Span], is_unread: bool) {
-        spans.iter().for_each(|&span| self.witness.records.insert(span, members.slot()));
-        self.witness.has_unread_records = is_unread;
-        self.witness.has_restarted |= !spans.is_empty();
-    }
-
-    /// Takes what the disk says of [`Output::Grants`].
-    pub fn on_grant_news(&mut self, now: Time, members: &Membership, news: &GrantNews) {
-        self.witness.grantor.on_news(news);
-        match news {
-            GrantNews::Read(Some(file)) => {
-                self.claimant.on_read(file);
-                let cx = cx!(self, now, members);
-                self.grants.update_voters(cx);
-                if self.claimant.is_copy && !file.is_final {
-                    self.start.on_stale_disk();
-                }
-                self.start.follows_stop |= file.is_final;
-                self.witness.may_follow_twin = self.claimant.had_twin && !self.has_held_grants;
-            }
-            _ if matches!(self.state, State::Stopping { .. }) => {}
-            GrantNews::Saved | GrantNews::Failed => {
-                self.update_authority(now, members);
-                self.witness.answer_due(cx!(self, now, members))
-            }
-            GrantNews::Read(None) | GrantNews::Unread => {}
-        }
     }
 
     /// Must come before anything is signed for `slot`: a block, or the slices of a stream.
@@ -585,26 +543,6 @@ impl Signer {
     /// True while this node's contacts show it no quorum.
     pub fn on_partitioned(&mut self, is_partitioned: bool) {
         self.grants.sampled.is_partitioned = is_partitioned;
-    }
-
-    /// Takes what the disk has of [`Output::Missed`].
-    pub fn on_missed(&mut self, slot: Slot) {
-        self.witness.on_missed(slot);
-    }
-
-    /// True while custody, which also has headers, is partly unread.
-    pub fn on_custody_unread(&mut self, is_unread: bool) {
-        self.witness.has_unread_custody = is_unread;
-    }
-
-    /// Custody is about to delete headers. Gives the spans that must be synced first, unless the disk has them.
-    pub fn before_delete(&mut self, _now: Time, claims: &[ClaimKey]) -> Option<Vec<Span>> {
-        self.witness.records.needed_to_delete(claims)
-    }
-
-    /// The spans that must be written if the process is to stop now.
-    pub fn unsaved_spans(&self) -> Option<Vec<Span>> {
-        self.witness.records.unsaved()
     }
 
     /// The next thing to do.

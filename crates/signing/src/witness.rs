@@ -159,6 +159,11 @@ impl Witness {
             && self.replaced_at.is_none_or(|at| cx.now < at)
     }
 
+    /// True if no twin can have been the witness in a slot that an asker can still sign.
+    pub fn has_no_gap(&self, cx: &Cx) -> bool {
+        self.is_complete(cx) && self.recent_gap(cx).is_none()
+    }
+
     /// The last slot that was missed, if an asker can still sign it. An answer counts only at an asker that is
     /// behind by the leeway at most, and its block may be as late again.
     fn recent_gap(&self, cx: &Cx) -> Option<Slot> {

@@ -30,7 +30,7 @@ async def trial(rig, has_trigger):
         assert (await spare.ask("/v1/status"))[1]["standby"]
     rig.cut_off([spares[0], hosts[1], hosts[3]])
     await sleep(8)
-    for _ in range(5):
+    for _ in range(80):
         slot = await rig.reach(rig.clock_slot() + 1)
         path = f"/v1/slots/{slot}/block?wait=dispersed&timeout_ms=1000"
         replies = await asyncio.gather(

@@ -36,7 +36,7 @@ def trial(has_trigger):
         if has_trigger:
             net.kill(spares[0], signal.SIGTERM)
             net.start(spares[0])
-        if not both_sign(net, 0, spares[0], 50):
+        if not both_sign(net, 0, spares[0], 100):
             return True
         heal()
         print("a peer reports an equivocation:", reports_equivocation(events, 20))

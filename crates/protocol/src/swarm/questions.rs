@@ -122,19 +122,23 @@ impl Swarm {
         // A retained block of this node's own may be published again, to go on waiting for its certificate.
         let is_retained = (self.calendar().oldest_for_clients(current)..current).contains(&slot);
         let is_on_time = members.is_time_for(slot) || (is_retained && signed.is_some());
+        let is_informed = self.is_caught_up() && self.signer.has_evidence(now);
+        let is_turn = self.is_proposer(slot) || self.has_forgotten_turn(slot);
+        let may_be_present =
+            slot > current && !is_informed && !members.follows_clock() && !self.is_follower;
         if bytes > max {
             Err(PublishError::TooLarge { bytes, max })
-        } else if !self.is_proposer(slot) && !self.has_forgotten_turn(slot) {
+        } else if may_be_present && !(is_turn && is_on_time) && !self.signer.is_standby(now) {
+            // The chain may be in that slot, and have named this node.
+            Err(PublishError::CatchingUp)
+        } else if !is_turn {
             Err(PublishError::OutOfTurn(slot))
         } else if self.signer.is_standby(now) {
             Err(PublishError::Standby)
         } else if let Some(other) = signed.filter(|&signed| root.is_some_and(|root| root != signed))
         {
             Err(PublishError::AlreadySigned(slot, other))
-        } else if !is_on_time
-            && is_retained
-            && !(self.is_caught_up() && self.signer.has_evidence(now))
-        {
+        } else if !is_on_time && is_retained && !is_informed {
             // Peers may yet show that this is a block of its own.
             Err(PublishError::CatchingUp)
         } else if !is_on_time {

@@ -70,7 +70,7 @@ impl Support {
     pub fn on_answer(&mut self, now: Time, peer: PeerId, terms: Terms) {
         let since = self.words.remove(&peer).map_or(now, |it| it.since);
         let (is_sole, rival) = match terms {
-            Terms::Granted { offer, has_twin } => (!has_twin, Some(taken::rival(&offer))),
+            Terms::Granted { offer, has_twin, .. } => (!has_twin, Some(taken::rival(&offer))),
             Terms::Held { .. } => (true, Some(Rival::Lease)),
             _ => (false, None),
         };

@@ -46,6 +46,8 @@ pub(crate) struct Grantor {
     pub authority: Authority,
     /// True if another process with this node's key may be running.
     pub has_twin: bool,
+    /// True if no other disk can have voted for this node's key since this one first did.
+    pub has_all_votes: bool,
     /// When a claim was last refused for want of authority.
     pub refused_at: Option<Time>,
     grants: BTreeMap<PublicKey, Tenure>,
@@ -76,6 +78,8 @@ struct Asker {
     is_granted: bool,
     /// True once it has been sent its key's last release.
     has_release: bool,
+    /// True if it was the holder before this link.
+    was_holder: bool,
     /// The nonces of the questions that wait for the disk, with their times.
     waiting: Vec<([u8; 16], Time)>,
 }
@@ -134,6 +138,7 @@ impl Grantor {
             since: cx.now,
             is_granted: false,
             has_release: false,
+            was_holder: self.grants.get(&key).is_some_and(|it| it.holder == claim.holder),
             waiting: Vec::new(),
         };
         let asker = self.askers.entry(peer).or_insert_with(new);
@@ -213,7 +218,7 @@ impl Grantor {
 
     /// Grants a key to the process that has asked on this link, if that is safe. The caller must send the terms.
     pub fn terms(&mut self, cx: &Cx, peer: PeerId) -> Option<Terms> {
-        let Asker { key, claim, since, is_granted, .. } = self.askers.get_mut(&peer)?;
+        let Asker { key, claim, since, is_granted, was_holder, .. } = self.askers.get_mut(&peer)?;
         let last = self.grants.get(key).copied();
         if self.is_unread || (last.is_none() && self.grants.len() == MAX_GRANTS) {
             return Some(Terms::Unsaved);
@@ -260,7 +265,8 @@ impl Grantor {
         *is_granted |= !self.saving.iter().chain([&self.unsaved]).any(|it| it.contains(key));
         // A full disk must not stop its peers. It grants a key that has no twin from memory, as if the disk were then lost.
         *is_granted |= self.is_failing && rival <= Rival::Replaced && needed <= Authority::InDoubt;
-        let granted = Terms::Granted { offer: tenure.offer, has_twin: self.has_twin };
+        let is_renewal = claim.needs_votes && *was_holder && self.has_all_votes && !self.has_twin;
+        let granted = Terms::Granted { offer: tenure.offer, has_twin: self.has_twin, is_renewal };
         Some(if *is_granted { granted } else { Terms::Unsaved })
     }
 

@@ -81,6 +81,8 @@ struct Held {
     /// True until the validator has heard that this process has won.
     is_contested: bool,
     lease_end: Time,
+    /// The slots after this one have been given back.
+    last_slot: Slot,
     /// True while the link lasts on which the lease began.
     is_renewed: bool,
 }
@@ -213,7 +215,8 @@ impl Grants {
         let Some(voters) = self.voters.get(&epoch.first_slot()) else {
             return members.count_others(epoch) == 0;
         };
-        let passed = |peer| self.held.get(&peer).filter(|it| test(peer, it));
+        let passed =
+            |peer| self.held.get(&peer).filter(|it| slot <= it.last_slot && test(peer, it));
         let rival = |peer| passed(peer).map(|it| taken::rival(&it.offer));
         let is_settled = |peer| rival(peer).is_some_and(|it| it <= Rival::Replaced);
         let has_passed = |peer| passed(peer).is_some();
@@ -256,19 +259,21 @@ impl Grants {
         self.terms.insert(peer, terms);
     }
 
-    /// A voter stops, and asks for its grant back. A large set's lease does not rest on it.
+    /// A voter stops, and asks for its grant back. This process keeps a slot that it can sign now, since its block
+    /// may be on its way. A large set's lease does not rest on it.
     pub fn on_recall(&mut self, cx: &mut Cx, peer: PeerId) {
         let members = cx.members;
         if members.epochs().iter().any(|it| self.is_sampled(it.first_slot(), members)) {
             return;
         }
-        let mut taken = cx.claimant.used(members);
-        self.on_link(peer, members);
-        // A process keeps the slots for which it has had votes.
-        match self.needs_votes {
-            true => taken.until = taken.until.max(Some(members.slot())),
-            false => _ = self.held.remove(&peer),
+        let (mut taken, slot) = (cx.claimant.used(members), members.slot());
+        if self.needs_votes || self.are_held(cx.now, slot, members) {
+            taken.until = taken.until.max(Some(slot));
+            self.held.entry(peer).and_modify(|it| it.last_slot = it.last_slot.min(slot));
+        } else {
+            self.held.remove(&peer);
         }
+        self.on_link(peer, members);
         cx.send(peer, Signing::Return { taken });
     }
 
@@ -278,7 +283,7 @@ impl Grants {
         self.forget_lapsed(now, members);
         let terms = self.terms.remove(&peer).unwrap_or_default();
         self.support.on_answer(now, peer, terms);
-        let Terms::Granted { offer, .. } = terms else { return };
+        let Terms::Granted { offer, is_renewal, .. } = terms else { return };
         let rival = taken::rival(&offer);
         let is_vacant = match cx.claimant.role {
             Role::New => rival <= Rival::Stopped && !self.support.is_contested(),
@@ -287,10 +292,11 @@ impl Grants {
         if is_vacant {
             cx.claimant.on_active();
         }
-        self.votes.on_answer(peer, said, members);
+        self.votes.on_answer(peer, said, is_renewal, members);
         if self.needs_votes || said.nonce == self.nonce {
             let is_contested = rival != Rival::None;
-            let held = Held { offer, is_contested, lease_end: now + LEASE, is_renewed: true };
+            let (lease_end, last_slot) = (now + LEASE, Slot::MAX);
+            let held = Held { offer, is_contested, lease_end, last_slot, is_renewed: true };
             self.held.insert(peer, held);
         }
     }

@@ -3,6 +3,7 @@
 //! A [voter](super::voters) has one link to a key, and names its current slot in each answer. Its *vote* gives
 //! the process on that link the slots after that of its first answer, as far as that of its latest. Its votes on
 //! two links thus never overlap. This rule reads no clock, and holds even if the voter has lost its disk.
+//! A voter whose disk shows that it has voted for nobody else *renews* the vote of its last link.
 //!
 //! By the clock, a vote reaches as far ahead as a block may be early, so no block waits for one. Told slots
 //! may stand still, and a takeover would then lose all those slots. So there a vote ends with the voter's own slot.
@@ -30,6 +31,8 @@ pub(super) struct Votes {
     votes: BTreeMap<PeerId, Vote>,
     /// Each voter's last vote on an earlier link that gave any slot. No twin can get those slots.
     earlier: BTreeMap<PeerId, Vote>,
+    /// Where the vote on each voter's last link began.
+    began_after: BTreeMap<PeerId, Option<Slot>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -97,6 +100,7 @@ impl Votes {
     /// A link has begun or ended. A chain that tells its slots may wait for one that the last link gave.
     pub fn on_link(&mut self, peer: PeerId, members: &Membership) {
         if let Some(Vote { after, until, is_firm: true }) = self.votes.remove(&peer) {
+            self.began_after.insert(peer, after);
             // A voter that is ahead may be in a false slot.
             let until = until.min(members.slot());
             if after < Some(until) && !members.follows_clock() {
@@ -106,9 +110,20 @@ impl Votes {
     }
 
     /// A peer has named its slot in an answer that grants the key.
-    pub fn on_answer(&mut self, peer: PeerId, said: &Testimony, members: &Membership) {
+    pub fn on_answer(
+        &mut self,
+        peer: PeerId,
+        said: &Testimony,
+        is_renewal: bool,
+        members: &Membership,
+    ) {
+        if !is_renewal {
+            self.began_after.remove(&peer);
+        }
         let present = said.slot.max(members.slot());
         let first = self.are_contested.then_some(present);
+        let renewed = self.began_after.get(&peer).filter(|_| is_renewal);
+        let first = renewed.map_or(first, |&after| after.min(first));
         let firm = self.votes.get(&peer).filter(|vote| vote.is_firm);
         let after = firm.map_or(first, |vote| vote.after.min(Some(present)));
         let is_firm = firm.is_some()

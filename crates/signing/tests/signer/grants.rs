@@ -163,6 +163,7 @@ fn a_liar_takes_no_turn_with_its_terms() {
             Terms::Granted {
                 offer: Offer { predecessor: None, taken, rival: Rival::Lease },
                 has_twin: false,
+                is_renewal: false,
             },
         ] {
             let mut net = Net::with(size, size, false);
@@ -315,8 +316,7 @@ fn after_a_clean_stop_a_new_host_waits_for_nothing_and_loses_only_what_was_signe
 }
 
 #[test]
-#[should_panic(expected = "it loses its turn")]
-fn known_issue_a_key_with_a_spare_keeps_a_told_slot_that_begins_in_an_outage() {
+fn a_key_with_a_spare_keeps_a_told_slot_that_begins_in_an_outage() {
     let (mut net, _) = pair(4, 4, false);
     unlink(&mut net, 1..4);
     net.begin(11);
@@ -324,6 +324,28 @@ fn known_issue_a_key_with_a_spare_keeps_a_told_slot_that_begins_in_an_outage() {
     let Node { signer, members, .. } = &net.nodes[0];
     assert_eq!(signer.is_used(members, 11), !net.signs(11));
     assert!(net.signs(11), "it loses its turn");
+}
+
+#[test]
+fn it_loses_that_slot_if_the_spare_has_had_it_even_from_voters_that_have_lost_their_disks_since() {
+    for are_wiped in [false, true] {
+        let (mut net, spare) = pair(4, 4, false);
+        unlink(&mut net, 1..4);
+        let first = take_over(&mut net, spare, 1..4);
+        net.begin(11);
+        net.run(2.0);
+        assert!(net.signs(11));
+        (1..4).filter(|_| are_wiped).for_each(|index| net.wipe(index));
+        take_over(&mut net, first, 1..4);
+        for slot in [11, 11, 12] {
+            unlink(&mut net, 1..4);
+            net.link(0, 1..4);
+            net.run(12.0);
+            net.begin(slot);
+            net.run(2.0);
+            assert_eq!(net.signs(slot), slot == 12, "{are_wiped}");
+        }
+    }
 }
 
 #[test]

@@ -72,6 +72,7 @@ impl History {
             self.net.resume(voter, reached);
             self.show();
         } else {
+            self.sign();
             self.end(voter);
             unlink(&mut self.net, [voter]);
             self.down_in[voter] = Some(self.net.slot);

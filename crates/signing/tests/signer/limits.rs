@@ -126,3 +126,16 @@ fn known_issue_among_three_twins_that_begin_with_one_peer_each_do_not_both_sign(
     });
     assert!(sides != [true; 2], "both would sign");
 }
+
+#[test]
+#[should_panic(expected = "it would sign again")]
+fn known_issue_a_snapshot_of_a_running_nodes_volume_refuses_a_slot_whose_witness_is_away() {
+    let mut net = grants::running();
+    net.show(10, [3]);
+    // The process is the last one's heir, but its guard lacks the slot.
+    net.restart(0);
+    net.begin(10);
+    net.link(0, 1..3);
+    net.run(12.0);
+    assert!(!net.signs(10), "it would sign again");
+}

@@ -38,6 +38,7 @@ fn a_key_that_stops_after_its_voters_keeps_its_told_slot_on_a_new_host() {
     net.nodes[0].begin_signing(net.now, 10);
     (1..4).for_each(|index| net.stop(index));
     let goes_on = net.signs(11);
+    assert!(net.signs(10));
     (1..4).for_each(|index| net.resume(index, 10));
     net.stop(0);
     net.move_key();
@@ -197,4 +198,18 @@ fn voters_that_are_asked_before_they_replay_do_not_give_a_slot_to_both_twins() {
             assert_eq!(net.signs(slot), slot > last, "{slot}");
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "it loses its turn")]
+fn known_issue_a_move_keeps_a_slot_that_began_before_all_voters_stopped() {
+    let mut net = running();
+    (1..4).for_each(|index| net.stop(index));
+    (1..4).for_each(|index| net.resume(index, 10));
+    net.stop(0);
+    net.move_key();
+    net.begin(10);
+    net.link(0, 1..4);
+    net.run(30.0);
+    assert!(net.signs(10), "it loses its turn");
 }

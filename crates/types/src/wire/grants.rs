@@ -216,7 +216,8 @@ wire_enum! {
         /// Nothing, since the grant is not on the sender's disk.
         1 => Unsaved,
         /// The key, for all slots that earlier holders have left. If the sender `has_twin`, that may be running too.
-        2 => Granted { offer: Offer, has_twin: bool },
+        /// It `is_renewal` if the asker needs votes, and the offer has all that the sender has given to a twin.
+        2 => Granted { offer: Offer, has_twin: bool, is_renewal: bool },
         /// Nothing, since the sender has yet to take over its own key.
         3 => Spare,
         /// Nothing, since the sender's own twin may have taken over.
@@ -226,7 +227,7 @@ wire_enum! {
 
 impl Default for Terms {
     fn default() -> Self {
-        Self::Granted { offer: Offer::default(), has_twin: false }
+        Self::Granted { offer: Offer::default(), has_twin: false, is_renewal: false }
     }
 }
 

@@ -160,7 +160,10 @@ fn signings(header: Header) -> Vec<(&'static str, Control)> {
             Signing::SignedAnswer { witness: key, testimony: testimony.clone(), signature },
         ),
         ("Signing::Claim", Signing::Claim { claim }),
-        ("Signing::Terms", Signing::Terms { terms: Terms::Granted { offer, has_twin: true } }),
+        (
+            "Signing::Terms",
+            Signing::Terms { terms: Terms::Granted { offer, has_twin: true, is_renewal: false } },
+        ),
         ("Signing::Release", Signing::Release { release: release.clone() }),
         ("Signing::Released", Signing::Released { release }),
         ("Signing::Recall", Signing::Recall),
