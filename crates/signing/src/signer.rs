@@ -58,6 +58,8 @@ pub struct Signer {
     own: BTreeMap<Slot, Root>,
     witness: Witness,
     linked: BTreeSet<PeerId>,
+    /// The linked peers that have said that they stop. Once this process stops, those that have yet to answer that.
+    parting: BTreeSet<PeerId>,
     outputs: VecDeque<Output>,
 }
 
@@ -120,6 +122,7 @@ impl Signer {
             own: BTreeMap::new(),
             witness: Witness::new(now),
             linked: BTreeSet::new(),
+            parting: BTreeSet::new(),
             outputs: VecDeque::new(),
         }
     }
@@ -264,6 +267,7 @@ impl Signer {
     }
 
     fn on_link(&mut self, now: Time, members: &Membership, peer: PeerId) {
+        self.parting.remove(&peer);
         self.claimant.on_link(peer);
         self.grants.on_link(peer, members);
         self.witness.grantor.on_link(now, peer);
@@ -409,16 +413,15 @@ impl Signer {
                 self.witness.grantor.save(cx);
             }
             Signing::Released { release } => {
-                let known = &cx.claimant.past.released.0;
-                if release.past.released.0.first().is_some_and(|it| !known.contains(it))
+                if release.past.released.0.first().is_some_and(|it| !cx.claimant.knows(it))
                     && release.is_signed_by(&cx.config.chain, &members.key())
                 {
                     cx.claimant.learn(&release.past);
                     self.grants.update_voters(cx);
                 }
             }
-            Signing::Recall => self.grants.on_recall(cx, peer),
-            Signing::Return { .. } => {}
+            Signing::Recall => self.on_recall(now, members, peer),
+            Signing::Kept => {}
             Signing::AskFor { nonce, subject } => {
                 self.witness.on_ask_for(cx, peer, *subject, *nonce);
             }

@@ -10,7 +10,8 @@ from pathlib import Path
 
 from hosts import SWELL, Network, block, conclude, insist
 
-BOOT = """mount --bind "$0/boot" /proc/sys/kernel/random/boot_id && mount -t tmpfs none /sys/class &&
+BOOT = """mount --bind "$0/boot" /proc/sys/kernel/random/boot_id &&
+mount -t tmpfs none /sys/class &&
 mkdir -p /sys/class/dmi/id && echo "$0" > /sys/class/dmi/id/product_uuid &&
 exec "$1" run --config "$0/config.toml" 2>> "$0/log"
 """

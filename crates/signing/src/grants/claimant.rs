@@ -13,7 +13,7 @@ use super::taken;
 use crate::slots::{could_sign, is_false, is_guessed};
 
 /// It changes whenever the disk must be told of the claimant.
-pub(crate) type Version = (usize, u8, bool, Role, Taken, Option<ProcessId>, Option<u32>);
+pub(crate) type Version = (ProcessId, usize, u8, bool, Role, Taken, Option<ProcessId>, Option<u32>);
 
 #[derive(Clone, Debug)]
 pub(crate) struct Claimant {
@@ -140,6 +140,25 @@ impl Claimant {
         Past { released: List(released.collect()), held_in: self.past.held_in, taken }
     }
 
+    /// True if this process has had the key for a told slot.
+    pub fn has_held(&self) -> bool {
+        self.first_held_in.is_some()
+    }
+
+    /// Goes on as the heir of a process that has given its key back.
+    pub fn succeed(&mut self, process: ProcessId) {
+        self.ancestors = self.processes();
+        (self.holder.process, self.is_heir) = (process, true);
+        (self.unheard, self.first_held_in) = (1, None);
+        self.copied.clear();
+        self.told.clear();
+    }
+
+    /// True if the guard or the past has what a process signed.
+    pub fn knows(&self, process: &ProcessId) -> bool {
+        self.past.released.0.contains(process) || self.ended_ancestors().any(|it| it == *process)
+    }
+
     /// A quorum grants this process a told slot, which is the current one.
     pub fn on_holding(&mut self, slot: Slot) {
         self.first_held_in.get_or_insert(slot);
@@ -162,7 +181,8 @@ impl Claimant {
             held_in.zip(self.first_held_in).and_then(|(last, first)| last.checked_sub(first));
         let held_for = held_for.filter(|_| released.is_some() || taken != Taken::default());
         let doublings = held_for.and_then(Slot::checked_ilog2);
-        (self.ancestors.len(), self.unheard, self.has_twin(), self.role, taken, released, doublings)
+        let (process, count) = (self.holder.process, self.ancestors.len());
+        (process, count, self.unheard, self.has_twin(), self.role, taken, released, doublings)
     }
 
     pub fn has_twin(&self) -> bool {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use swell_types::wire::List;
 use swell_types::wire::grants::{
-    Annex, Claim, GrantFile, Holder, MAX_GRANTS, Past, Release, Rival, Role, Taken, Terms, Trailing,
+    Annex, Claim, GrantFile, Holder, MAX_GRANTS, Past, Release, Rival, Role, Terms, Trailing,
 };
 use swell_types::wire::signing::Signing;
 use swell_types::{Membership, PeerId, PublicKey, Slot, Time};
@@ -57,8 +57,6 @@ pub(crate) struct Grantor {
     askers: BTreeMap<PeerId, Asker>,
     /// The links that have brought a release.
     stopped: BTreeSet<PeerId>,
-    /// The links whose grants this node has recalled, and has yet to get back.
-    recalled: BTreeSet<PeerId>,
     is_unread: bool,
     is_failing: bool,
     /// The keys whose grants have changed since the disk was last given the file, and those in the file that it is writing.
@@ -120,7 +118,6 @@ impl Grantor {
     /// A link has begun or ended.
     pub fn on_link(&mut self, now: Time, peer: PeerId) {
         self.stopped.remove(&peer);
-        self.recalled.remove(&peer);
         if let Some(asker) = self.askers.remove(&peer).filter(|it| it.is_granted) {
             self.left_at.insert(asker.key, now);
             self.grants
@@ -149,7 +146,6 @@ impl Grantor {
 
     /// The link shows who has sent it, so only the next process checks the signature.
     pub fn on_release(&mut self, members: &Membership, peer: PeerId, release: &Release) {
-        self.recalled.remove(&peer);
         if let Some(key) = members.key_of(peer)
             && self.releases.len() < MAX_GRANTS
             && self.stopped.insert(peer)
@@ -168,25 +164,6 @@ impl Grantor {
             && !std::mem::replace(has_release, true)
         {
             cx.send(peer, Signing::Released { release: release.clone() });
-        }
-    }
-
-    /// This node stops. It asks for its grants back, so that it need not guess what was signed in its absence.
-    pub fn recall(&mut self, cx: &mut Cx) {
-        let holders = self.askers.iter().filter(|it| it.1.is_granted).map(|it| *it.0);
-        self.recalled = holders.filter(|it| !self.stopped.contains(it)).collect();
-        self.recalled.iter().for_each(|&peer| cx.send(peer, Signing::Recall));
-    }
-
-    pub fn awaits_returns(&self) -> bool {
-        !self.recalled.is_empty()
-    }
-
-    pub fn on_return(&mut self, peer: PeerId, taken: Taken) {
-        if self.recalled.remove(&peer)
-            && let Some(tenure) = self.askers.get(&peer).and_then(|it| self.grants.get_mut(&it.key))
-        {
-            tenure.returned = Some(taken);
         }
     }
 

@@ -198,7 +198,8 @@ impl Grants {
         self.needs_voters && role != Role::Sole && self.support.yielded_at(now).is_none()
     }
 
-    fn is_sampled(&self, slot: Slot, members: &Membership) -> bool {
+    /// True if a sample stands in for the voters of the set of `slot`.
+    pub fn is_sampled(&self, slot: Slot, members: &Membership) -> bool {
         !self.needs_voters
             && quorum::is_large(members.epoch_of(slot).unwrap_or(members.current_epoch()))
     }
@@ -259,22 +260,15 @@ impl Grants {
         self.terms.insert(peer, terms);
     }
 
-    /// A voter stops, and asks for its grant back. This process keeps a slot that it can sign now, since its block
-    /// may be on its way. A large set's lease does not rest on it.
-    pub fn on_recall(&mut self, cx: &mut Cx, peer: PeerId) {
-        let members = cx.members;
-        if members.epochs().iter().any(|it| self.is_sampled(it.first_slot(), members)) {
-            return;
+    /// This process has given its key back for all slots after this one.
+    pub fn on_release(&mut self, now: Time, last_slot: Option<Slot>) {
+        self.sampled.end_lease(now);
+        match last_slot {
+            Some(slot) => {
+                self.held.values_mut().for_each(|it| it.last_slot = it.last_slot.min(slot))
+            }
+            None => self.held.clear(),
         }
-        let (mut taken, slot) = (cx.claimant.used(members), members.slot());
-        if self.needs_votes || self.are_held(cx.now, slot, members) {
-            taken.until = taken.until.max(Some(slot));
-            self.held.entry(peer).and_modify(|it| it.last_slot = it.last_slot.min(slot));
-        } else {
-            self.held.remove(&peer);
-        }
-        self.on_link(peer, members);
-        cx.send(peer, Signing::Return { taken });
     }
 
     /// A peer has answered on its own link.

@@ -79,6 +79,10 @@ impl Sampled {
         self.first_in = self.first_in.min(Some(present));
     }
 
+    pub fn end_lease(&mut self, now: Time) {
+        self.lease_end = self.lease_end.min(Some(now));
+    }
+
     pub fn has_lease(&self, now: Time) -> bool {
         Some(now) < self.lease_end
     }

@@ -3,7 +3,6 @@
 //! | the key goes to | once the last holder's lease is over? | and not for |
 //! |---|---|---|
 //! | any process, if the key's [past](taken) has the holder | no | what was signed |
-//! | any process, if the holder has given this grant back | no | what was signed, here or with other grants |
 //! | a copy of the holder's disk, made after its stop | no | what the original could sign with other grants |
 //! | an heir on the holder's socket, directory or machine | no, the holder has ended | |
 //! | another heir, which may be a snapshot | yes | by the clock, what the holder could sign |
@@ -24,8 +23,6 @@ pub(super) struct Tenure {
     pub holder: Holder,
     /// What the holder may have signed without votes. Absent while it needs none.
     before_votes: Option<Taken>,
-    /// What the holder said that it had signed, when it gave this grant back.
-    pub returned: Option<Taken>,
     pub offer: Offer,
     /// The latest slot in which the holder is known to have had a link here, by its own count or this node's.
     pub heard_in: Slot,
@@ -46,15 +43,15 @@ pub(super) struct Case<'a> {
 
 impl Tenure {
     pub fn read(grant: Grant, (heard_in, predecessor): (Slot, Option<Predecessor>)) -> Self {
-        let Grant { holder, before_votes, returned, taken, rival } = grant;
+        let Grant { holder, before_votes, taken, rival, .. } = grant;
         let offer = Offer { predecessor, taken, rival };
-        Self { holder, before_votes, returned, offer, heard_in }
+        Self { holder, before_votes, offer, heard_in }
     }
 
     pub fn stored(&self) -> (Grant, (Slot, Option<Predecessor>)) {
-        let Self { holder, before_votes, returned, offer, heard_in } = *self;
+        let Self { holder, before_votes, offer, heard_in } = *self;
         let Offer { predecessor, taken, rival } = offer;
-        (Grant { holder, before_votes, returned, taken, rival }, (heard_in, predecessor))
+        (Grant { holder, before_votes, reserved: None, taken, rival }, (heard_in, predecessor))
     }
 }
 
@@ -62,15 +59,9 @@ impl Case<'_> {
     /// The tenure that the claim gets after the `last`, unless it must wait for that holder's lease.
     pub fn next(&self, last: Option<Tenure>) -> Option<Tenure> {
         let claim = self.claim;
-        let new = |offer| Tenure {
-            holder: claim.holder,
-            before_votes: None,
-            returned: None,
-            offer,
-            heard_in: 0,
-        };
+        let new = |offer| Tenure { holder: claim.holder, before_votes: None, offer, heard_in: 0 };
         let mut tenure = match last {
-            Some(last) if last.holder == claim.holder => Tenure { returned: None, ..last },
+            Some(last) if last.holder == claim.holder => last,
             Some(last) => new(self.offer_after(last)?),
             // This node may have lost its disk.
             None if claim.had_twin => new(Offer { rival: Rival::Votes, ..Offer::default() }),
@@ -107,7 +98,7 @@ impl Case<'_> {
         let has_ended = known.is_some() || is_replaced || ancestor.is_some_and(|it| it.1);
         let said = claim.twin.filter(|it| it.0 == process).map(|it| it.1);
         let lease = last.before_votes.map(|_| Lease::Used).or(said).unwrap_or(Lease::Kept);
-        if lease == Lease::Kept && !has_ended && last.returned.is_none() && self.may_have_lease {
+        if lease == Lease::Kept && !has_ended && self.may_have_lease {
             return None;
         }
         let rival = match lease {
@@ -125,12 +116,17 @@ impl Case<'_> {
             let (taken, rival) = (taken::union(offer.taken, signed), offer.rival.max(rival));
             return Some(Offer { taken, rival, ..offer });
         }
-        let is_elsewhere = is_copied || last.returned.is_some();
         let guess =
             offer.predecessor.iter().map(|it| it.guess).fold(self.guess(last), taken::union);
         Some(Offer {
-            predecessor: Some(Predecessor { process, left_in, guess, is_elsewhere, rival }),
-            taken: taken::union(taken::of(&offer, is_elsewhere), last.returned.unwrap_or_default()),
+            predecessor: Some(Predecessor {
+                process,
+                left_in,
+                guess,
+                is_elsewhere: is_copied,
+                rival,
+            }),
+            taken: taken::of(&offer, is_copied),
             rival: taken::rival(&offer),
         })
     }

@@ -1,16 +1,18 @@
 //! The last words of a process that stops, which spare its peers, its twin and its successor their guesses.
 
+use rand::Rng;
 use swell_types::seam::Report;
 use swell_types::wire::Control;
 use swell_types::wire::grants::{Lease, Release, Role};
 use swell_types::wire::signing::{Beacon, Moment, Presence, Rank, Signing};
-use swell_types::{Membership, Time};
+use swell_types::{Membership, PeerId, Time};
 
 use super::{Signer, State, cx};
 use crate::{Cx, Output};
 
 impl Signer {
-    /// This process will sign nothing more. It gives its key back, and with told slots it recalls its own grants.
+    /// This process will sign nothing more. It gives its key back, and with told slots it asks for the keys of
+    /// the peers that it leaves alone.
     pub fn on_stopping(&mut self, now: Time, members: &Membership) {
         let oldest = members.calendar().before(members.slot(), members.leeway() - 1);
         let is_final = match &self.state {
@@ -29,15 +31,42 @@ impl Signer {
             cx.send(peer, Signing::Release { release: release.clone() });
         }
         if !members.follows_clock() {
-            self.witness.grantor.recall(cx);
+            self.parting = self.linked.difference(&self.parting).copied().collect();
+            self.parting.iter().for_each(|&peer| cx.send(peer, Signing::Recall));
         }
         self.state = State::Stopping { is_final };
         self.save_at_stop(is_final);
     }
 
-    /// True while a process that stops has yet to get some of its grants back.
+    /// True while a process that stops has yet to hear from some peers.
     pub fn awaits_returns(&self) -> bool {
-        self.witness.grantor.awaits_returns()
+        !self.parting.is_empty()
+    }
+
+    /// A peer stops. If it is the last, nobody would take a later release. So this process gives its key back now, and
+    /// goes on as its own heir. It keeps a slot that it can sign, since that block may be on its way.
+    pub(super) fn on_recall(&mut self, now: Time, members: &Membership, peer: PeerId) {
+        let (slot, cx) = (members.slot(), cx!(self, now, members));
+        if members.follows_clock() || !self.parting.insert(peer) {
+            return;
+        } else if self.parting != self.linked || !cx.claimant.has_held() {
+            return cx.send(peer, Signing::Kept);
+        }
+        let is_sampled = self.grants.is_sampled(slot, members);
+        let can_sign = cx.claimant.needs_votes || self.grants.are_held(now, slot, members);
+        let kept = (can_sign && !is_sampled).then_some(slot);
+        let mut past = cx.claimant.legacy(members);
+        past.taken.until = past.taken.until.max(kept);
+        let release = Release::sign(&self.config.chain, &self.config.key, past);
+        for &peer in &self.linked {
+            cx.send(peer, Signing::Release { release: release.clone() });
+        }
+        self.grants.on_release(now, kept);
+        self.claimant.succeed(self.rng.random());
+        self.process = self.claimant.holder.nonce(self.process);
+        if is_sampled {
+            self.inquire(now, members);
+        }
     }
 
     /// A spare's twin then takes itself to be the only process, so the spare's disk starts again as a new one.
@@ -65,22 +94,20 @@ impl Signer {
         report: &Report,
         is_final: bool,
     ) {
-        let grantor = &mut self.witness.grantor;
         match report {
-            &Report::LinkDown(peer) | &Report::LinkUp(peer) => return grantor.on_link(now, peer),
-            Report::Header(header) => return self.on_header(now, members, **header),
+            &Report::LinkDown(peer) | &Report::LinkUp(peer) => _ = self.parting.remove(&peer),
+            Report::Header(header) => self.on_header(now, members, **header),
             Report::Message(peer, control) if self.linked.contains(peer) => match &**control {
                 Control::Signing { message: Signing::Release { release } } => {
-                    grantor.on_release(members, *peer, release);
+                    self.witness.grantor.on_release(members, *peer, release);
+                    self.parting.remove(peer);
+                    self.save_at_stop(is_final);
                 }
-                Control::Signing { message: Signing::Return { taken } } => {
-                    grantor.on_return(*peer, *taken);
-                }
-                _ => return,
+                Control::Signing { message: Signing::Kept } => _ = self.parting.remove(peer),
+                _ => {}
             },
-            _ => return,
+            _ => {}
         }
-        self.save_at_stop(is_final);
     }
 
     fn save_at_stop(&mut self, is_final: bool) {

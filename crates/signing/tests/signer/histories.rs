@@ -1,7 +1,7 @@
 //! Random histories of one key among four, on a chain that waits for each of its blocks.
 //!
 //! The key moves, loses its disk and comes back from backups, while its voters come and go. It must never sign a slot
-//! twice. If every stop was clean it must lose no slot either, with any one voter down.
+//! twice. If every stop was clean, and one voter at most was down at a time, it must lose no slot either.
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
@@ -72,7 +72,10 @@ impl History {
             self.net.resume(voter, reached);
             self.show();
         } else {
-            self.sign();
+            if let Some(other) = (1..4).find(|&it| self.down_in[it].is_some() && !self.has_faults) {
+                self.toggle(other);
+                self.run(1.0);
+            }
             self.end(voter);
             unlink(&mut self.net, [voter]);
             self.down_in[voter] = Some(self.net.slot);

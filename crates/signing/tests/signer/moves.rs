@@ -43,7 +43,7 @@ fn a_key_that_stops_after_its_voters_keeps_its_told_slot_on_a_new_host() {
     net.stop(0);
     net.move_key();
     net.begin(11);
-    net.link(0, 1..3);
+    net.link(0, 2..4);
     net.run(30.0);
     assert_eq!([net.signs(10), net.signs(11), goes_on], [false, true, false]);
 }
@@ -107,6 +107,40 @@ fn in_a_large_set_one_witness_with_the_release_is_enough() {
     net.link(0, 1..300);
     net.run(4.0);
     assert!(net.signs(10));
+}
+
+#[test]
+fn in_a_large_set_a_key_that_stops_last_keeps_its_told_slot_on_a_new_host() {
+    let mut net = large();
+    (1..300).for_each(|index| net.stop(index));
+    assert!(!net.signs(10));
+    (1..300).for_each(|index| net.resume(index, 10));
+    net.show(3, 1..300);
+    net.move_key();
+    net.begin(10);
+    net.link(0, 1..300);
+    net.run(4.0);
+    assert!(net.signs(10));
+}
+
+#[test]
+fn a_process_whose_voters_have_all_stopped_signs_again_when_they_return() {
+    for mut net in [running(), large()] {
+        let peers = 1..net.nodes.len();
+        peers.clone().for_each(|index| net.stop(index));
+        peers.clone().for_each(|index| net.resume(index, 10));
+        net.show(3, peers.clone());
+        net.begin(10);
+        net.link(0, peers.clone());
+        net.run(4.0);
+        assert!(net.signs(10) && net.signs(11));
+        // Its release says nothing of those slots.
+        net.move_key();
+        net.begin(11);
+        net.link(0, peers);
+        net.run(30.0);
+        assert!(!net.signs(11));
+    }
 }
 
 #[test]

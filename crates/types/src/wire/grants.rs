@@ -239,8 +239,8 @@ wire_struct! {
         pub holder: Holder,
         /// What the holder may have signed without votes. Absent while it needs none.
         pub before_votes: Option<Taken>,
-        /// What the holder said that it had signed, when it gave this grant back.
-        pub returned: Option<Taken>,
+        /// Unused.
+        pub reserved: Option<Taken>,
         /// What the holder must not sign, apart from a [guess](Predecessor).
         pub taken: Taken,
         /// What earlier holders may still have at other validators.

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use swell_codec::Commitment;
 
-use super::grants::{Claim, Lease, Release, Taken, Terms};
+use super::grants::{Claim, Lease, Release, Terms};
 use super::primitives::Into;
 use super::{Control, Field, List, Malformed, wire_enum, wire_struct};
 use crate::{ChainId, Header, PublicKey, SecretKey, Signature, Slot};
@@ -39,10 +39,10 @@ wire_enum! {
         9 => Release { release: Release },
         /// The last `Release` of the receiver's key.
         10 => Released { release: Release },
-        /// The sender stops, and asks for its grant back.
+        /// The sender stops. A receiver that has no other link left answers with `Release`, and goes on as a new process.
         11 => Recall,
-        /// The answer to `Recall`. The sender may have signed these slots.
-        12 => Return { taken: Taken },
+        /// The answer to `Recall` of a process that has other links.
+        12 => Kept,
     }
 }
 
@@ -63,7 +63,7 @@ impl Signing {
             Self::Ask { .. } | Self::Answer { .. } | Self::SignedAnswer { .. } => 1,
             Self::GapAnswer { .. } | Self::SignedGapAnswer { .. } => 1,
             Self::Claim { .. } | Self::Terms { .. } | Self::Release { .. } => 1,
-            Self::Recall | Self::Return { .. } => 1,
+            Self::Recall | Self::Kept => 1,
             Self::AskFor { .. } | Self::Released { .. } => 2,
             Self::Relay { .. } => 4,
         }

@@ -167,7 +167,7 @@ fn signings(header: Header) -> Vec<(&'static str, Control)> {
         ("Signing::Release", Signing::Release { release: release.clone() }),
         ("Signing::Released", Signing::Released { release }),
         ("Signing::Recall", Signing::Recall),
-        ("Signing::Return", Signing::Return { taken }),
+        ("Signing::Kept", Signing::Kept),
         ("Signing::GapAnswer", Signing::GapAnswer { testimony: testimony.clone(), missed: 300 }),
         (
             "Signing::SignedGapAnswer",

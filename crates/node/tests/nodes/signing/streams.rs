@@ -28,7 +28,7 @@ async fn a_streamed_round_is_not_signed_again_after_the_guard_is_lost() {
     begin([&node, &peer], 212).await;
     drop(begun(&node, 212).await);
     node.shutdown().await;
-    std::fs::remove_file(cluster.data_dir(0).join("guard")).unwrap();
+    std::fs::write(cluster.data_dir(0).join("guard"), "").unwrap();
 
     let node = start(0);
     for slot in [200, 212] {
