@@ -24,6 +24,8 @@ pub(crate) struct Hints {
     pub unreported_slot: Slot,
     /// Rates that have yet to be written.
     rates: Option<LinkRates>,
+    /// True if an earlier process has deleted a block.
+    pub had_deleted: bool,
     /// The synced state of the drain mark.
     pub is_draining: bool,
 }
@@ -35,9 +37,10 @@ impl Store {
         self.witness.set(spans);
     }
 
-    /// Takes the retention to keep with each claim that is saved from now on.
+    /// Takes the retention to keep with each claim that is saved from now on. That can bring news of older claims.
     pub fn set_promise(&self, promise: swell_protocol::custody::Promise) {
         locked(&self.ages).set_promise(promise);
+        self.infer_retention(promise);
     }
 
     /// Takes the link's rates, for the next process.
@@ -126,6 +129,7 @@ impl Store {
     fn read_tombstones(&self) -> io::Result<()> {
         let tombstones = locked(&self.tombstones).read(&*self.disk)?;
         self.custody.index().on_tombstones(&tombstones);
+        locked(&self.hints).had_deleted = !tombstones.is_empty();
         self.announce(DiskNews::Tombstones(tombstones));
         Ok(())
     }
