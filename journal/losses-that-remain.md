@@ -6,7 +6,11 @@ Each case below has an argument that no node can avoid it and keep its other pro
 
 A node is cut off, confirms a supply, and loses its disk before any packet leaves. Every other disk is now as it would be had there been no supply. In that history the emptied node must become ready, so it does in this one too.
 
-Only refusing the supply avoids that. But `supply` is promised to succeed on the node's own disk, and a chain that votes only after it would stall at each short cut. So the node says that it is not ready instead, whatever its stake.
+Only refusing the supply avoids that, and [a node now does](bugs/bug-L66-a-supply-in-a-cut.md). Three cases are exempt, and in each the node is not ready:
+
+- A validator with two thirds of the stake. Its chain must go on while the others are offline, and votes only after `supply`.
+- A validator that has had no keeper since its start. We tried refusing there too, but existing programs supply before their node has peers.
+- Keepers that are linked and cannot sync. They have the record in memory, so it takes a restart of them all to lose it. Refusing would let one full disk halt a set of two.
 
 Test: `known_issue_cut_supply_…`.
 
@@ -14,7 +18,7 @@ Test: `known_issue_cut_supply_…`.
 
 In one history the chain is in slot 1 at the supply, and then reaches slot 150. In the other it is in slot 51, tells its nodes late, and reaches slot 150. Each node is told the same slots at the same times.
 The block must go soon after slot 101 in the first, and must stay until slot 151 in the second. No margin helps, since the chain may be any number of slots ahead.
-A slot in the call of `supply` would tell them apart, but no program that exists passes one.
+Only [a slot in the call](bugs/bug-L67-a-supply-in-an-untold-slot.md) tells them apart. It is optional, since existing programs pass none.
 
 One validator that was told makes a difference, if it answers before the others have caught up. That now also holds after the supplied node has restarted: a first answer that is ahead of the quorum has the restored pins dated again.
 A liar can use that to prolong them once for each restart.
@@ -33,7 +37,7 @@ Test: `known_issue_w9_memory_…`.
 ## A retention that is lowered at the upgrade itself
 
 Formats 3 and 4 store no retention. A young directory is the same under 100 slots and under 20,000, so the start that migrates it cannot tell which was promised.
-Assuming the longest would keep every upgraded node's blocks for 20,000 slots, and hold up its drain for as long. So that start's retention counts, and a mark keeps it for later starts.
+Assuming the longest would keep every upgraded node's blocks for 20,000 slots, and hold up its drain for as long. So that start's retention counts, unless [a block has outlived it](bugs/bug-L65-a-retention-lowered-at-the-upgrade.md). A mark keeps the result for later starts.
 
 ## Two drains that wait
 

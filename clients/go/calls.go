@@ -68,7 +68,13 @@ func (c *Client) PublishDispersed(ctx context.Context, slot uint64, block []byte
 // Supply returns once a block is on the node's disk, and is retained as if it had been published now.
 // Call it before a vote, and on the event "wanted".
 func (c *Client) Supply(ctx context.Context, block []byte) (Root, error) {
-	answer, err := ask[struct{ Root Root }](ctx, c, post(block, "/v1/blocks"))
+	return c.SupplyIn(ctx, 0, block)
+}
+
+// SupplyIn is [Client.Supply] by a chain that has reached this slot. The retention counts from no
+// earlier one, even if the chain has yet to tell it to any node.
+func (c *Client) SupplyIn(ctx context.Context, slot uint64, block []byte) (Root, error) {
+	answer, err := ask[struct{ Root Root }](ctx, c, post(block, "/v1/blocks?slot=%d", slot))
 	return answer.Root, err
 }
 

@@ -26,7 +26,7 @@ type carrier interface {
 	// await gives a proposal's payload, if that comes in time for a vote.
 	await(ctx context.Context, height int64, tx []byte) (payload []byte, err error)
 	// secure makes a payload outlast a crash, as the vote for it will.
-	secure(ctx context.Context, payload []byte) error
+	secure(ctx context.Context, height int64, payload []byte) error
 	// settle gives a decided block's payload, however long that takes.
 	settle(ctx context.Context, height int64, tx []byte) (payload []byte, err error)
 }
@@ -38,7 +38,7 @@ func (gossip) room(_ context.Context, wanted int) int                        { r
 func (gossip) propose(_ context.Context, _ int64, tx []byte) ([]byte, error) { return tx, nil }
 func (gossip) await(_ context.Context, _ int64, tx []byte) ([]byte, error)   { return tx, nil }
 func (gossip) settle(_ context.Context, _ int64, tx []byte) ([]byte, error)  { return tx, nil }
-func (gossip) secure(context.Context, []byte) error                          { return nil }
+func (gossip) secure(context.Context, int64, []byte) error                   { return nil }
 
 // A payload has its height and the time of its proposal, and then bytes that stand for transactions.
 const payloadHeadBytes = 16
@@ -122,7 +122,7 @@ func (a *application) check(ctx context.Context, height int64, txs [][]byte) err
 	if len(payload) < payloadHeadBytes || int64(binary.BigEndian.Uint64(payload)) != height {
 		return errors.New("its payload is for another height")
 	}
-	return a.carrier.secure(ctx, payload)
+	return a.carrier.secure(ctx, height, payload)
 }
 
 func (a *application) FinalizeBlock(ctx context.Context, r *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {

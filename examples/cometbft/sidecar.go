@@ -179,10 +179,10 @@ func (s *sidecar) await(ctx context.Context, height int64, tx []byte) ([]byte, e
 
 // secure has Swell sync a payload, and retain it from this height on. A get promises neither: the
 // payload may be only in memory, or its proposer may have published it a hundred heights ago.
-func (s *sidecar) secure(ctx context.Context, payload []byte) error {
+func (s *sidecar) secure(ctx context.Context, height int64, payload []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	_, err := s.node.Supply(ctx, payload)
+	_, err := s.node.SupplyIn(ctx, uint64(height)*roundsPerHeight, payload)
 	return err
 }
 

@@ -134,9 +134,13 @@ class Swell:
             except (OSError, HTTPException, ValueError) as error:
                 raise ConnectionError("the stream was cut short; read it again") from error
 
-    def supply(self, block: bytes) -> str:
-        """Gives a block's root, once it is on the node's disk and is retained as if it were new."""
-        return cast(str, json.loads(self._call("POST", "/v1/blocks", block))["root"])
+    def supply(self, block: bytes, *, slot: int | None = None) -> str:
+        """Gives a block's root, once it is on the node's disk and is retained as if it were new.
+
+        `slot` is the one that the chain has reached. The retention counts from no earlier one.
+        """
+        query = "" if slot is None else f"?slot={slot}"
+        return cast(str, json.loads(self._call("POST", f"/v1/blocks{query}", block))["root"])
 
     def get(self, root: str, timeout_ms: int = 2000, *, slot: int | None = None) -> bytes | None:
         """Gives a block, or None if it is missing so far or has expired. Invalid ones raise."""

@@ -34,8 +34,8 @@ pub enum Input {
     Dispute(Slot, Time),
     /// A client waits to hear from this proposer that it has no block for a closed slot.
     AskProposer(Slot, swell_types::PublicKey),
-    /// The chain hands over a block. [`Output::Supplied`] follows.
-    Supply(Arc<Encoded>),
+    /// The chain hands over a block, and is in this slot or a later one. [`Output::Supplied`] follows.
+    Supply(Arc<Encoded>, Slot),
     /// Begin or cancel a drain.
     Drain(bool),
     /// Says at each tick whether this process has yielded to another with its key.
@@ -66,8 +66,8 @@ pub enum Output {
     },
     /// The outcome of [`Input::Supply`] on this disk. [`Recorded`](Self::Recorded) follows a success.
     Supplied(Root, Result<(), SupplyError>),
-    /// The root's supplies may be answered: keepers have the record of its pin, or are not worth waiting for.
-    Recorded(Root),
+    /// The root's supplies may be answered. With false they have failed, since no keeper can be reached.
+    Recorded(Root, bool),
     /// The verdict on a root, for whichever clients wait. It also comes unasked.
     Answer(Root, Answer),
     /// News for the chain.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use swell_codec::{Encoded, Root};
-use swell_types::{Claim, IndexSet, PeerId, Time};
+use swell_types::{Claim, IndexSet, PeerId, Slot, Time};
 
 const MAX_WRITES: usize = 256;
 /// A disk that has had no pause for this long gets no old blocks beside the live ones.
@@ -25,6 +25,8 @@ const FAILURE_LASTS: Duration = Duration::from_secs(30);
 #[derive(Clone, Debug)]
 pub struct Supply {
     pub block: Arc<Encoded>,
+    /// The chain has reached this slot, whatever it has told its nodes.
+    pub slot: Slot,
     pub askers: Vec<PeerId>,
 }
 

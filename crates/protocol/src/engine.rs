@@ -118,8 +118,8 @@ pub enum Output {
     Spare(Option<PeerId>, Box<swell_types::wire::Spare>),
     /// The outcome of [`Supply`](custody::Input::Supply).
     Supplied(Root, Result<(), custody::SupplyError>),
-    /// The supplies of this root that have succeeded may be answered.
-    Recorded(Root),
+    /// The supplies of this root that are saved may be answered. With false they have failed, for lack of a keeper.
+    Recorded(Root, bool),
     /// Let in no validators of the epochs that end before this slot, but keep their sets: if the clock
     /// is put right, an earlier slot follows.
     Expire(Slot),

@@ -132,7 +132,7 @@ impl Swarm {
             }
             custody::Output::Supplied(root, result) => Output::Supplied(root, result),
             custody::Output::Spare(to, message) => Output::Spare(to, message),
-            custody::Output::Recorded(root) => Output::Recorded(root),
+            custody::Output::Recorded(root, is_kept) => Output::Recorded(root, is_kept),
             custody::Output::Answer(root, answer) => Output::Answer(root, answer),
             custody::Output::Event(event) => Output::Event(event),
         };
@@ -190,7 +190,7 @@ impl Engine for Swarm {
                 let has_changed = self.live.add_epoch(now, epoch);
                 self.on_chain(has_changed);
             }
-            Input::Custody(custody::Input::Supply(block)) if self.signer.is_spare() => {
+            Input::Custody(custody::Input::Supply(block, _)) if self.signer.is_spare() => {
                 let refusal = Err(custody::SupplyError::Standby);
                 self.outputs.push_back(Output::Supplied(block.commitment().root(), refusal));
             }

@@ -85,9 +85,9 @@ impl Parts {
             Input::Dispute(slot, since) => self.keeper.on_dispute(cx, slot, since),
             Input::AskProposer(slot, key) => self.ask_proposer(cx, slot, key),
             Input::Check => self.keeper.check(cx),
-            Input::Supply(block) => {
+            Input::Supply(block, slot) => {
                 let askers = self.wanted.on_supplied(block.commitment().root());
-                self.keeper.supply(cx, Supply { block, askers });
+                self.keeper.supply(cx, Supply { block, slot, askers });
             }
             Input::Drain(is_draining) => self.keeper.set_draining(cx, is_draining),
             Input::Standby(is_standby) => {

@@ -107,10 +107,10 @@ impl Keeper {
         }
     }
 
-    /// The claim of a block that is supplied now.
-    pub(super) fn new_pin(&self, cx: &Cx, root: Root) -> Claim {
+    /// The claim of a block that is supplied now, in the `named` slot or a later one.
+    pub(super) fn new_pin(&self, cx: &Cx, root: Root, named: Slot) -> Claim {
         let slot = Self::slot_by_clock(cx);
-        let floor = slot.unwrap_or(self.highest_slot());
+        let floor = slot.unwrap_or(self.highest_slot().max(named));
         let mut pin = Claim::Pinned { slot, floor, takes_room: self.supplied.contains_key(&root) };
         let earlier = self.ledger.get(root).and_then(|entry| entry.lease(ClaimKey::Pinned));
         pin.raise_to(earlier.map_or(0, |lease| lease.floor));

@@ -206,9 +206,9 @@ impl Keeper {
     ) {
         let root = commitment.root();
         let mut claims = self.ledger.claims_to_save(cx.now, root);
-        if supply.is_some() {
+        if let Some(supply) = &supply {
             claims.retain(|claim| claim.key() != ClaimKey::Pinned);
-            claims.push(self.new_pin(cx, root));
+            claims.push(self.new_pin(cx, root, supply.slot));
         }
         let (to_save, bytes) = (source.to_save(chunks.clone()), source.bytes(commitment));
         let write = Write { root, began_at: cx.now, claims: claims.clone(), chunks, bytes, supply };

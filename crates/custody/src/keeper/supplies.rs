@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 use swell_codec::{Commitment, Root, Verdict};
+use swell_types::quorum;
 use swell_types::seam::Command;
 use swell_types::{Claim, ClaimKey, FollowerId, PeerId, PinRecord, PublicKey, Slot, Term, Timing};
 
@@ -14,7 +15,7 @@ use super::{Keeper, validator_key};
 use crate::Output;
 use crate::cx::{Cx, LINGER, PRICE_PER_TICK};
 use crate::ledger::{Entry, Left, PINS};
-use crate::pins::{self, Reach};
+use crate::pins::{self, Held, Reach};
 use crate::writes::Supply;
 
 /// The room for supplied blocks: so many for each retained slot, and so many at most.
@@ -59,9 +60,9 @@ pub(super) fn is_admitted_for(cx: &Cx, slot: Slot) -> bool {
 
 /// True if validators will stop admitting this node within a retention. After a restart its sets may be gone, and
 /// only its signing record tells it from a node that has yet to join.
-fn has_left(cx: &Cx) -> bool {
+fn has_left(cx: &Cx, named: Slot) -> bool {
     let was_validator = cx.members.me().is_some() || cx.config.last_recorded.is_some();
-    !cx.is_follower() && was_validator && !is_admitted_for(cx, cx.frontier())
+    !cx.is_follower() && was_validator && !is_admitted_for(cx, cx.frontier().max(named))
 }
 
 /// True if this validator has left by `slot`, unless it is in a set that it lacks.
@@ -102,10 +103,10 @@ impl Keeper {
         let takes_room = slot.is_none_or(|slot| !cx.members.live_slots().contains(&slot));
         let is_new = takes_room && !self.supplied.contains_key(&root);
         // A chain that lags may have to supply its own slot's blocks before it comes to the next set.
-        let pinned_in = if takes_room { cx.frontier() } else { cx.members.slot() };
+        let pinned_in = supply.slot.max(if takes_room { cx.frontier() } else { cx.members.slot() });
         if self.drain.is_on() {
             self.refuse_supply(cx, supply, SupplyError::Draining);
-        } else if has_left(cx) && supply.askers.is_empty() {
+        } else if has_left(cx, supply.slot) && supply.askers.is_empty() {
             self.refuse_supply(cx, supply, SupplyError::LeftSet);
         } else if may_have_left(cx, pinned_in) && supply.askers.is_empty() {
             self.refuse_supply(cx, supply, SupplyError::LacksSet);
@@ -141,7 +142,8 @@ impl Keeper {
             && (count < 2 * room || (are_small && count < MAX_SUPPLIED / divisor))
     }
 
-    fn refuse_supply(&mut self, cx: &mut Cx, Supply { block, askers }: Supply, error: SupplyError) {
+    fn refuse_supply(&mut self, cx: &mut Cx, supply: Supply, error: SupplyError) {
+        let Supply { block, askers, .. } = supply;
         let commitment = block.commitment();
         // A block that has a header, or that a client waits for, is kept as if it had been fetched.
         self.on_verdict(cx, commitment, &Verdict::Available(block.clone()), Timing::default());
@@ -159,14 +161,20 @@ impl Keeper {
         }
         // Only a block that was published here takes no time.
         let timing = Timing { verdict: Duration::from_micros(1), ..Timing::default() };
-        self.give_verdict(cx, root, &Verdict::Available(supply.block), timing);
+        self.give_verdict(cx, root, &Verdict::Available(supply.block.clone()), timing);
         self.review(cx, root);
 
         let result = if self.drain.is_on() { Err(SupplyError::Draining) } else { Ok(()) };
         cx.outputs.push_back(Output::Supplied(root, result));
         let header = self.ledger.get(root).and_then(|entry| entry.header(cx.members));
         let is_own_block = header.is_some_and(|header| header.proposer == cx.members.key());
-        self.outbox.hold_supply(cx.now, root, is_own_block);
+        let needs_no_keeper = match is_admitted_for(cx, cx.frontier()) {
+            // A quorum must not halt for the others, and a chain may supply before its node has had any peer.
+            true => quorum::is_own(cx.members) || !self.outbox.has_had_keeper,
+            // Validators will not admit a leaver that serves its followers.
+            false => !supply.askers.is_empty(),
+        };
+        self.outbox.hold_supply(root, Held { since: cx.now, is_own_block, needs_no_keeper });
         self.outbox.settle(cx);
     }
 
@@ -314,7 +322,7 @@ impl Keeper {
         self.outbox.audit(cx.now);
         self.outbox.settle(cx);
         let mut standing = Vec::from_iter(self.outbox.keepers().filter(|&peer| cx.is_live(peer)));
-        standing.sort_by_key(|&peer| swell_types::quorum::is_hub(cx.quorum.epoch(), peer));
+        standing.sort_by_key(|&peer| quorum::is_hub(cx.quorum.epoch(), peer));
         standing.truncate(STANDING_KEEPERS);
         standing.iter().for_each(|&peer| cx.command(Command::Keep(peer, LINGER)));
         let (linked, mut to_dial): (Vec<_>, Vec<_>) =

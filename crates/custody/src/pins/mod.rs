@@ -8,7 +8,7 @@ mod records;
 mod returns;
 mod trust;
 
-pub use outbox::{Outbox, Reach};
+pub use outbox::{Held, Outbox, Reach};
 pub use records::Records;
 use swell_codec::Commitment;
 use swell_types::{BlockId, Config, Epoch, PeerId, PinRecord, PublicKey, Slot, Term};

@@ -6,6 +6,7 @@
 //! A pin is *recorded* once most of the current set's keepers have acknowledged it, since an emptied node
 //! reads half of them. A small set links to every keeper that is up, so there all live keepers are enough too.
 //! Keepers may be down or have full disks for good. So after a time readiness makes do with fewer, but never with none.
+//! With no live keeper a supply fails, since nothing outside this disk would ever show that it was confirmed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -35,6 +36,16 @@ pub enum Reach {
     /// Others keep the block too: it has just been published, or was fetched from them. A chain that
     /// supplies each block before it votes would otherwise use up a proposer's allowance for control messages.
     Few,
+}
+
+/// A supply that is saved, and has yet to be answered.
+#[derive(Clone, Copy, Debug)]
+pub struct Held {
+    pub since: Time,
+    /// With few keepers, only this node's own block waits for them, since it may not have left.
+    pub is_own_block: bool,
+    /// True if the supply succeeds even with no live keeper.
+    pub needs_no_keeper: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -70,8 +81,12 @@ pub struct Outbox {
     recorded: u64,
     /// When the wait for the next pin to be recorded began.
     waiting_since: Time,
-    /// The roots whose supplies wait for their answers, each with the end of its wait if it has few keepers.
-    supplies: BTreeMap<Root, Option<Time>>,
+    /// The roots whose supplies wait for their answers.
+    supplies: BTreeMap<Root, Held>,
+    /// Since when no keeper has been live.
+    cut_off_since: Option<Time>,
+    /// True once one has been live in this process.
+    pub has_had_keeper: bool,
     /// A supply with few keepers that was answered before any had it: the last in an outage, or else the first.
     answered_early: Option<Root>,
     /// True while readiness waits for the keepers.
@@ -142,10 +157,9 @@ impl Outbox {
         self.unrecorded().any(|root| !self.supplies.contains_key(&root))
     }
 
-    /// Has [`settle`](Self::settle) answer a supply. With few keepers, it waits only for this node's own block,
-    /// which may not have left.
-    pub fn hold_supply(&mut self, now: Time, root: Root, is_own_block: bool) {
-        self.supplies.insert(root, is_own_block.then(|| now + PATIENCE));
+    /// Has [`settle`](Self::settle) answer a supply.
+    pub fn hold_supply(&mut self, root: Root, held: Held) {
+        self.supplies.insert(root, held);
     }
 
     /// Has readiness wait until the pins are recorded.
@@ -158,7 +172,7 @@ impl Outbox {
     }
 
     /// Ends the waits for pins that are recorded, and all waits if live keepers stay silent.
-    /// With no live keeper, supplies are answered, and readiness waits in their place.
+    /// With no live keeper, supplies fail after a time. Their pins stay, so readiness waits for the keepers.
     pub fn settle(&mut self, cx: &mut Cx) {
         let current = &self.keepers[..self.current];
         let mut numbers = Vec::from_iter(current.iter().map(|it| it.acknowledged));
@@ -181,22 +195,29 @@ impl Outbox {
         if is_cut_off {
             self.waiting_since = cx.now;
         }
+        self.has_had_keeper |= !is_cut_off;
+        self.cut_off_since = is_cut_off.then(|| self.cut_off_since.unwrap_or(cx.now));
         let waited = cx.now - self.waiting_since;
         self.answered_early.take_if(|root| !is_unrecorded(*root));
         let mut to_widen = Vec::new();
-        self.supplies.retain(|&root, &mut until| {
-            let has_hope =
-                !is_cut_off && if has_few(root) { Some(cx.now) < until } else { waited < PATIENCE };
+        self.supplies.retain(|&root, held| {
+            let needs_keeper = !held.needs_no_keeper && (held.is_own_block || !has_few(root));
+            let has_hope = match self.cut_off_since {
+                Some(since) => needs_keeper && cx.now - since.min(held.since) < PATIENCE,
+                None if has_few(root) => held.is_own_block && cx.now - held.since < PATIENCE,
+                None => waited < PATIENCE,
+            };
             match is_unrecorded(root) {
                 true if has_hope => return true,
                 true if !has_few(root) => self.is_awaited = true,
-                true if until.is_some() => to_widen.push(root),
+                true if held.is_own_block => to_widen.push(root),
                 true if is_cut_off || self.answered_early.is_none() => {
                     self.answered_early = Some(root)
                 }
                 _ => {}
             }
-            cx.outputs.push_back(Output::Recorded(root));
+            let has_failed = is_cut_off && needs_keeper && is_unrecorded(root);
+            cx.outputs.push_back(Output::Recorded(root, !has_failed));
             false
         });
         self.is_awaited |= !to_widen.is_empty();

@@ -209,7 +209,7 @@ impl Network {
 
     pub fn supply(&mut self, at: usize, block: &Arc<Encoded>) -> Root {
         self.nodes[at].blocks.insert(block.commitment().root(), block.clone());
-        self.handle(at, Input::Supply(block.clone()));
+        self.handle(at, Input::Supply(block.clone(), 0));
         block.commitment().root()
     }
 

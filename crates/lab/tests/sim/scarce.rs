@@ -128,7 +128,7 @@ impl Meddler for Archive {
         };
         match output {
             Output::Event(Event::Wanted(root)) if is(&self.has, root) => {
-                swarm.handle(now, custody::Input::Supply(self.has.clone()?).into());
+                swarm.handle(now, custody::Input::Supply(self.has.clone()?, 0).into());
             }
             Output::Answer(root, _) if is(&self.wants, root) => {
                 self.waits.lock().unwrap().entry(self.validator).or_insert(now - self.asked_at?);

@@ -304,9 +304,9 @@ impl Host for Driver {
             Output::Beacon(peer, beacon) => self.transport.send_beacon(self.now, peer, *beacon),
             Output::Spare(to, message) => self.transport.send_spare(self.now, to, &message),
             Output::Supplied(root, outcome) => self.on_supplied(root, outcome),
-            Output::Recorded(root) => {
+            Output::Recorded(root, is_kept) => {
                 for supplier in self.clients.unrecorded.remove(&root).into_iter().flatten() {
-                    supplier.send(Ok(root)).ok();
+                    supplier.send(is_kept.then_some(root).ok_or(Error::CatchingUp)).ok();
                 }
             }
             Output::Expire(before) => {

@@ -150,15 +150,25 @@ impl Node {
     /// If it gives [`Error::TooManySupplied`] or [`Error::NotSaved`], the block is not kept, but the peers
     /// that wanted it are served from memory all the same. So go on supplying.
     /// A validator that has left the set gives [`Error::LeftSet`], unless the block was wanted. One that lacks
-    /// the set of its slot gives [`Error::CatchingUp`] likewise.
+    /// the set of its slot gives [`Error::CatchingUp`] likewise. So does one that has lost its peers for 5 s,
+    /// unless it has two thirds of the stake, or another has just published the block. It keeps the block all the same.
     ///
     /// [`Event::Wanted`]: crate::Event::Wanted
     pub async fn supply(&self, block: impl Into<Bytes>) -> Result<Root, Error> {
-        let block = block.into();
-        self.unattended(async |node| node.take_supply(block).await).await
+        self.supply_in(0, block).await
     }
 
-    async fn take_supply(&self, block: Bytes) -> Result<Root, Error> {
+    /// The same as [`supply`](Self::supply), by a chain that has reached `slot`. The retention counts from no earlier
+    /// slot, even if the chain has yet to tell it to any node. Slots by the clock need none.
+    pub async fn supply_in(&self, slot: Slot, block: impl Into<Bytes>) -> Result<Root, Error> {
+        if slot > MAX_SLOT {
+            return Err(Error::SlotTooLarge);
+        }
+        let block = block.into();
+        self.unattended(async move |node| node.take_supply(slot, block).await).await
+    }
+
+    async fn take_supply(&self, slot: Slot, block: Bytes) -> Result<Root, Error> {
         let (bytes, max) = (block.len() as u64, self.max_block_bytes());
         if bytes > max {
             return Err(PublishError::TooLarge { bytes, max }.into());
@@ -172,9 +182,9 @@ impl Node {
         let encoded = Arc::new(run_blocking(&permit, encode).await??);
         let (reply, outcome) = tokio::sync::oneshot::channel();
         // The permit lasts until the save is over, even if this call is cancelled.
-        self.ask(|driver| {
+        self.ask(move |driver| {
             driver.clients.supplier = Some((reply, permit));
-            driver.handle(custody::Input::Supply(encoded));
+            driver.handle(custody::Input::Supply(encoded, slot));
         })
         .await?;
         outcome.await.map_err(|_| Error::Stopped)?

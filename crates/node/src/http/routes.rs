@@ -70,6 +70,14 @@ pub struct Wait {
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
+pub struct SuppliedIn {
+    /// The slot that the chain has reached. The retention counts from no earlier one.
+    slot: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 pub struct Patience {
     /// How long to wait for a verdict. The default is 2,000.
     timeout_ms: Option<u64>,
@@ -273,24 +281,27 @@ pub async fn set_proposer(
 #[utoipa::path(
     post,
     path = "/v1/blocks",
+    params(SuppliedIn),
     request_body(content = [u8], content_type = "application/octet-stream"),
     responses(
         (status = 200, body = Supplied),
         (status = 409, body = Problem, description = "The node holds too many supplied blocks, or is `draining`. Peers that wanted this one still get it"),
         (status = 413, body = Problem, description = "The block is too large"),
-        (status = 503, body = Problem, description = "`standby`: another node runs with this key; or `left_set`: this node has left the validator set"),
+        (status = 503, body = Problem, description = "`standby`: another node runs with this key; `left_set`: this node has left the validator set; or `catching_up`: it lacks a set, or reaches no peer"),
         (status = 507, body = Problem, description = "It could not be saved"),
     )
 )]
 pub async fn supply(
     State(Shared { node, uploads, .. }): State<Shared>,
     Extension(client): Client,
+    query: InQuery<SuppliedIn>,
     body: Body,
 ) -> Reply<Json<Supplied>> {
+    let slot = query?.slot.unwrap_or(0);
     let max = node.max_block_bytes();
     let too_large = |bytes| Error::from(PublishError::TooLarge { bytes, max }).into();
     let (block, _hold) = uploads.receive(body, client, max, Turn::Last, too_large).await?;
-    Ok(Json(Supplied { root: node.supply(block).await? }))
+    Ok(Json(Supplied { root: node.supply_in(slot, block).await? }))
 }
 
 /// Announce the next validator set

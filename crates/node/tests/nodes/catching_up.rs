@@ -94,8 +94,10 @@ async fn peers_with_a_supplied_block_and_no_list_of_headers_keep_nobody_from_the
     let nodes = start();
     advance(&nodes, 5).await;
     ready(&nodes).await;
-    for (index, node) in nodes.into_iter().enumerate() {
+    for node in &nodes {
         node.supply(block(1, 1000)).await.unwrap();
+    }
+    for (index, node) in nodes.into_iter().enumerate() {
         node.shutdown().await;
         std::fs::remove_file(cluster.data_dir(index).join("aside")).ok();
     }

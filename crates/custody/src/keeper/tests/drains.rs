@@ -1,7 +1,7 @@
 //! When a disk may go.
 
 mod debts;
-mod lowered;
+pub mod lowered;
 mod waits;
 
 use swell_types::Term;

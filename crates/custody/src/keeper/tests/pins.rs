@@ -66,8 +66,8 @@ fn pins_from_an_outage_are_recorded_before_the_node_is_ready() {
         let mut net = Net::new(4, 0, by_default);
         net.nodes[0].is_cut_off = true;
         net.run(8);
-        let roots = Vec::from_iter((0..400).map(|_| confirmed(&mut net, 1)));
-        assert!(net.keeper(0).has_unrecorded_pins());
+        let roots = Vec::from_iter((0..400).map(|_| supplied(&mut net, [1, 0])));
+        assert!(net.nodes[0].unrecorded == roots && net.keeper(0).has_unrecorded_pins());
         net.nodes[0].is_cut_off = false;
         if does_restart {
             net.restart(0);
@@ -174,7 +174,8 @@ fn a_node_is_not_ready_with_an_unrecorded_pin_however_short_its_outage() {
         let root = supplied(&mut net, [1]);
         net.cut(0);
         net.publish(root, is_published.then_some(0));
-        assert!(net.supply(0, root).is_ok() && net.nodes[0].recorded.contains(&root));
+        assert!(net.supply(0, root).is_ok());
+        assert!(net.run_until(6, |net| net.nodes[0].unrecorded.contains(&root)));
         net.nodes[0].is_cut_off = false;
         net.wait_until_ready(0);
         net.wipe(0);

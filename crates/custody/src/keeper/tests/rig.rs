@@ -65,8 +65,9 @@ pub struct Node {
     /// The roots that it has confirmed to a node that drains.
     pub taken_over: Vec<(usize, Root)>,
     pub supplied: Vec<(Root, Result<(), SupplyError>)>,
-    /// The roots whose supplies may be answered.
+    /// The roots whose supplies have succeeded, and those whose supplies have found no keeper.
     pub recorded: Vec<Root>,
+    pub unrecorded: Vec<Root>,
     /// The expired slot from which sets still admit their validators.
     pub admits_from: Option<Slot>,
     /// While this is set, the messages for connections that are set aside wait here.
@@ -277,7 +278,7 @@ impl Net {
     }
 
     pub fn supply(&mut self, node: usize, root: Root) -> Result<(), SupplyError> {
-        self.input(node, Input::Supply(self.blocks[&root].clone()));
+        self.input(node, Input::Supply(self.blocks[&root].clone(), 0));
         self.nodes[node].supplied.pop().unwrap().1
     }
 
@@ -532,7 +533,8 @@ impl Net {
                 Output::Live(command) => self.obey(node, command),
                 Output::Disk(job) => self.write(node, job),
                 Output::Supplied(root, result) => self.nodes[node].supplied.push((root, result)),
-                Output::Recorded(root) => self.nodes[node].recorded.push(root),
+                Output::Recorded(root, true) => self.nodes[node].recorded.push(root),
+                Output::Recorded(root, false) => self.nodes[node].unrecorded.push(root),
                 Output::Spare(_, message) => {
                     self.nodes[node].aside.iter_mut().for_each(|it| it.push((*message).clone()));
                 }

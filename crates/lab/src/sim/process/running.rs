@@ -95,7 +95,7 @@ impl Running<'_> {
     /// Takes a client's call for one of the plan's supplies.
     pub fn supply(&mut self, supply: usize, block: Arc<Encoded>) {
         self.process.supplying.insert(block.commitment().root(), supply);
-        turn::handle(self, custody::Input::Supply(block).into());
+        turn::handle(self, custody::Input::Supply(block, 0).into());
     }
 
     /// Takes a client's call of `ahead`.

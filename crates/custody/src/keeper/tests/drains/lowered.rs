@@ -15,7 +15,7 @@ fn by_clock(config: &mut Config, retained: u64) {
 }
 
 /// Restarts every node with other settings, on a disk that has stored the earlier retention with each claim.
-fn lower(net: &mut Net, configure: fn(&mut Config)) {
+pub fn lower(net: &mut Net, configure: fn(&mut Config)) {
     let promise = net.keeper(0).promise();
     net.run(10);
     net.configure = configure;

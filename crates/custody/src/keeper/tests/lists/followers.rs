@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use swell_types::seam::{Command, Link, Links};
 use swell_types::{Checked, FollowerId, Membership, Slot};
 
+use super::super::drains::lowered::lower;
 use super::super::expiry::{named_and_published, without_schedule};
 use super::disputes::published_to_those_told;
 use super::*;
@@ -141,6 +142,18 @@ impl Tree {
         }
         Err(Absence::CatchingUp)
     }
+}
+
+#[test]
+fn a_follower_takes_a_longer_term_from_the_upstreams_that_are_up() {
+    let mut tree = Tree::new(Net::new(4, 0, |config| config.retained_slots = Some(2000)));
+    let root = published(&mut tree.net, 0..4);
+    lower(&mut tree.net, only_slots_count);
+    tree.net.advance(200);
+    tree.net.run(10);
+    tree.net.stop(3);
+    let node = tree.follow(&[0, 1, 2, 3]);
+    assert_eq!(tree.header(node, root), Ok(Some(1)));
 }
 
 #[test]

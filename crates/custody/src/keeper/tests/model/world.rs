@@ -228,7 +228,9 @@ impl Facts {
                 self.published = Some(self.term_from_now(self.net.slot));
                 self.net.publish(published, to.iter().copied());
             }
-            Supply(node) => self.net.input(node, Input::Supply(self.net.blocks[&supplied].clone())),
+            Supply(node) => {
+                self.net.input(node, Input::Supply(self.net.blocks[&supplied].clone(), 0))
+            }
             Get(node, block) => {
                 let root = self.roots[block as usize];
                 self.gets.insert((node, root), self.net.now);

@@ -1,6 +1,7 @@
 //! Pins that no keeper, or no quorum, has heard of.
 
 use super::*;
+use crate::Input;
 
 #[test]
 fn a_node_with_two_thirds_of_the_stake_is_not_ready_with_an_unrecorded_pin() {
@@ -96,11 +97,50 @@ fn a_validator_that_lags_behind_a_set_that_it_lacks_takes_only_the_blocks_of_its
     assert_eq!(net.supply(4, live), Ok(()));
 }
 
-/// Nothing outside the lost disk differs from a history with no such supply.
+#[test]
+fn a_supply_fails_while_no_keeper_can_hear_of_it() {
+    for count in [2, 4, 140] {
+        let mut net = Net::new(count, 0, by_default);
+        net.cut(0);
+        let root = supplied(&mut net, [1, 0]);
+        assert!(net.run_until(6, |net| net.nodes[0].unrecorded == [root]), "{count}");
+        assert!(net.nodes[0].recorded.is_empty() && net.hold([0], root));
+        net.nodes[0].is_cut_off = false;
+        net.wait_until_ready(0);
+        // A short cut only delays a supply.
+        net.cut(0);
+        net.supply(0, root).unwrap();
+        net.run(2);
+        net.nodes[0].is_cut_off = false;
+        assert!(net.run_until(6, |net| net.nodes[0].recorded == [root]), "{count}");
+        net.wipe(0);
+        assert_ready_with(&mut net, &[root]);
+    }
+}
+
+#[test]
+fn a_pin_counts_from_the_slot_that_its_supply_names() {
+    for restarts in [false, true] {
+        let (mut net, untold_slots) = (Net::new(4, 0, only_slots_count), 50);
+        let root = net.block(100);
+        net.input(0, Input::Supply(net.blocks[&root].clone(), net.slot + untold_slots));
+        if restarts {
+            net.restart(0);
+        }
+        net.run(20);
+        walk(&mut net, untold_slots + 99);
+        assert_eq!(net.listing(0, root).unwrap().slot, Some(51));
+        walk(&mut net, 20);
+        assert!(net.run_until(100, is_empty));
+    }
+}
+
+/// A quorum must go on without the others. Nothing outside the lost disk differs from a history with no such supply.
 #[test]
 #[should_panic(expected = "no keeper has heard of it")]
-fn known_issue_cut_supply_a_wiped_node_takes_back_what_it_was_supplied_with_while_cut_off() {
-    let mut net = Net::new(4, 0, by_default);
+fn known_issue_cut_supply_a_wiped_quorum_takes_back_what_it_was_supplied_with_while_cut_off() {
+    let mut net = with_stakes(&[7, 2, 1]);
+    net.replace_sets(&[(0, 0..3)], false);
     net.cut(0);
     let root = confirmed(&mut net, 1);
     net.wipe(0);
@@ -109,7 +149,7 @@ fn known_issue_cut_supply_a_wiped_node_takes_back_what_it_was_supplied_with_whil
     assert!(net.hold([0], root), "no keeper has heard of it");
 }
 
-/// Every node gets the same inputs as on a chain that really is in slot 1 at the supply.
+/// Every node gets the same inputs as on a chain that really is in slot 1 at the supply, which names no slot.
 #[test]
 #[should_panic(expected = "it has counted from slot 1")]
 fn known_issue_untold_supply_a_pin_counts_from_a_slot_that_no_node_was_told() {
