@@ -98,6 +98,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [A black-box conformance suite](conformance.md), and [checking the checks](checking-the-checks.md).
 - [An audit of the new core](audit-of-the-new-core.md), [of items, rounds and followers](audit-of-items-rounds-and-followers.md), and [of the ledger and signing](audit-of-the-ledger.md), on real processes.
 - [The final audit](the-final-audit.md): each promise, on capped links at 70% load.
+- [The record against the promises](the-record-against-the-promises.md): what held under faults, row by row.
 - [Aborts and stale answers](aborts.md), and why the fuzzer had missed them.
 - [Attackers that collude](attackers.md), and what each attack did to the first version.
 - [Relays and receivers under attack](relays-under-attack.md): levels, challengers, and grants that junk takes away.
