@@ -29,9 +29,7 @@ WAIT_MS = 30_000
 
 def connect(folder: Path) -> Swell:
     config = tomllib.loads((folder / "config.toml").read_text())
-    node = Swell(config["api"], folder / "token")
-    node.wait_ready()
-    return node
+    return Swell(config["api"], folder / "token", patience_s=60)
 
 
 def add_vertex(node: Swell, slot: int, parents: list[bytes], batch_bytes: int) -> bytes | None:
@@ -63,6 +61,11 @@ def main() -> None:
     nodes = [connect(folder) for folder in sorted(args.network.glob("validator-*"))]
     # A restarted node guesses its slot, and guesses low. A real chain would know its own.
     slot = max(node.status()["slot"] for node in nodes)
+    # A node on a new disk is ready only once it has been told the slot.
+    for node in nodes:
+        node.advance_slot(slot)
+    for node in nodes:
+        node.wait_ready()
     quorum, rounds = 2 * len(nodes) // 3 + 1, 0
     parents: list[bytes] = []
     start = time.monotonic()

@@ -151,3 +151,27 @@ func TestAFailedStreamLeavesItsBufferAloneOnceItHasReturned(t *testing.T) {
 		}
 	}
 }
+
+// cancelling is a source that ends just after it has cancelled its stream.
+type cancelling func()
+
+func (cancel cancelling) Read([]byte) (int, error) {
+	cancel()
+	return 0, io.EOF
+}
+
+func TestACancelledStreamIsNeverEnded(t *testing.T) {
+	var ended atomic.Int32
+	client := serve(t, func(_ http.ResponseWriter, r *http.Request) {
+		if _, err := io.Copy(io.Discard, r.Body); err == nil {
+			ended.Add(1)
+		}
+	})
+	for range 5000 {
+		ctx, cancel := context.WithCancel(t.Context())
+		client.Stream(ctx, 1, io.MultiReader(strings.NewReader("half"), cancelling(cancel)), 0)
+	}
+	if ended.Load() > 0 {
+		t.Fatal(ended.Load(), "halves would be signed")
+	}
+}

@@ -2,6 +2,7 @@ package swell
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -60,13 +61,15 @@ func (c *Client) Stream(ctx context.Context, slot uint64, block io.Reader, wait 
 	}
 	var once sync.Once
 	copied := make(chan struct{})
+	caller := ctx
 	start := func() {
 		once.Do(func() {
 			go func() {
 				defer close(copied)
 				// A WriteTo would move the block's offset after a write has failed.
 				_, err := io.Copy(feed, struct{ io.Reader }{block})
-				feed.CloseWithError(err)
+				// The end of a source that was cancelled would have the node sign half a block.
+				feed.CloseWithError(cmp.Or(err, caller.Err()))
 			}()
 		})
 	}

@@ -124,3 +124,18 @@ func TestNoPayloadIsTooLongAndOnlySwellShortensOne(t *testing.T) {
 		}
 	}
 }
+
+func TestASupplyThatIsRefusedHoldsUpNoLaterEvent(t *testing.T) {
+	side := beside(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusServiceUnavailable)
+		fmt.Fprint(w, `{"error":"catching_up"}`)
+	})
+	if err := side.archive.keep(swell.Root{7}, []byte("a payload")); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 8*patience)
+	defer cancel()
+	if err := side.supplyArchived(ctx, swell.Root{7}); err == nil || ctx.Err() != nil {
+		t.Fatal("it went on until", err)
+	}
+}

@@ -266,7 +266,10 @@ func (s *sidecar) supplyArchived(ctx context.Context, wanted swell.Root) error {
 	if err != nil {
 		return err
 	}
-	root, err := s.node.Supply(ctx, payload)
+	// Later events wait for this, and a node on a new disk refuses until one of them has brought its sets.
+	soon, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	root, err := s.node.Supply(soon, payload)
 	if err == nil && root != wanted {
 		go s.repair(ctx, wanted)
 		return errors.New("its file in the archive is damaged")

@@ -43,6 +43,7 @@ pub struct UnknownSets {
     notes: SetNotes,
     /// What those were made from: the number of sets, the oldest retained one, and the first owed slot.
     noted_at: Option<(usize, Option<Slot>, Slot)>,
+    first_owed_set: Slot,
     found: Standing,
 }
 
@@ -50,6 +51,12 @@ pub struct UnknownSets {
 fn is_lacked(members: &Membership, first_slot: Slot) -> bool {
     let oldest = members.epoch_of(members.oldest_slot());
     oldest.is_none_or(|it| it.first_slot() < first_slot) && !members.has_epoch(first_slot)
+}
+
+/// Sets that begin before this slot owe no block. It goes back if a list brings a block with a longer term.
+fn first_owed_set(cx: &Cx) -> Slot {
+    let own = cx.members.epoch_of(cx.members.oldest_with_epoch().min(notes::first_owed(cx)));
+    own.map_or(cx.members.first_with_room(), |it| it.first_slot())
 }
 
 /// True if this node can link to only a part of a small set, and these peers are most of its links, by number and by stake.
@@ -114,7 +121,11 @@ impl UnknownSets {
                 }
                 _ => {}
             },
-            Report::Tick(_) if self.has_term_ended(cx) => self.on_chain(cx),
+            Report::Tick(_)
+                if self.has_term_ended(cx) || self.first_owed_set != first_owed_set(cx) =>
+            {
+                self.on_chain(cx)
+            }
             Report::LinkDown(_) | Report::Tick(_)
                 if cx.is_follower() || cx.members.is_out_of_reach() =>
             {
@@ -190,11 +201,9 @@ impl UnknownSets {
         }
         self.own = own;
         self.take_notes(cx);
-        let owed = members.epoch_of(members.oldest_with_epoch().min(notes::first_owed(cx)));
-        let owed = owed.map_or(members.first_with_room(), |it| it.first_slot());
+        self.first_owed_set = first_owed_set(cx);
         self.words.retain(|&peer, word| {
             word.lacked.retain(|&first_slot| is_lacked(members, first_slot));
-            word.past.retain(|&first_slot| first_slot >= owed);
             let is_empty =
                 word.lacked.is_empty() && word.past.is_empty() && word.notes == SetNotes::default();
             cx.is_follower() || (!is_empty && members.admits(peer))
@@ -219,7 +228,9 @@ impl UnknownSets {
         let current = cx.members.current_epoch().first_slot();
         self.found.missed_sets = self.honest_span(cx, |word| word.lacked.range(..current));
         let is_outrun = |it: &&Slot| !cx.members.has_epoch(**it) && !is_lacked(cx.members, **it);
-        self.found.lacked_past = self.honest_span(cx, |word| word.past.iter().filter(is_outrun));
+        let owed = first_owed_set(cx)..;
+        self.found.lacked_past =
+            self.honest_span(cx, |word| word.past.range(owed.clone()).filter(is_outrun));
         for link in cx.links.all.iter().filter(|_| self.found.missed_sets != before) {
             self.tell_missed(cx, link.peer);
         }

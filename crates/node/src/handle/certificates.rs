@@ -205,12 +205,14 @@ fn epoch_of(driver: &Driver, slot: Slot) -> Result<Arc<Epoch>, Error> {
 }
 
 fn known_set(driver: &Driver, slot: Slot) -> Result<(ChainId, Arc<Epoch>), Error> {
-    epoch_of(driver, slot)?;
     let live = driver.swarm().live();
-    match live.members().known_set(slot) {
-        Some(epoch) => Ok((live.chain(), epoch.clone())),
-        None if live.members().is_before_named_sets(slot) => Err(Error::NoValidatorSet(slot)),
-        None => Err(Error::CatchingUp),
+    if let Some(epoch) = live.members().known_set(slot).filter(|_| !driver.lacks_set(slot)) {
+        return Ok((live.chain(), epoch.clone()));
+    }
+    epoch_of(driver, slot)?;
+    match live.members().is_before_named_sets(slot) {
+        true => Err(Error::NoValidatorSet(slot)),
+        false => Err(Error::CatchingUp),
     }
 }
 

@@ -241,3 +241,52 @@ async fn a_running_node_takes_an_outrun_set_from_before_its_first() {
     node.set_validators(set(5).taking(Turns::Listed(vec![1]))).await.unwrap();
     node.verify_certificate(certificate).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_is_behind_verifies_by_a_set_that_names_its_last_slot() {
+    for has_next_set in [true, false] {
+        let cluster = Cluster::new(4);
+        let nodes = cluster.start().await;
+        let set = |first| Cluster::set(first, &cluster.validators).ending_with(first + 19);
+        for (at, node) in nodes.iter().enumerate() {
+            node.set_validators(set(5)).await.unwrap();
+            if has_next_set || at < 3 {
+                node.set_validators(set(25)).await.unwrap();
+            }
+        }
+        advance(&nodes, 8).await;
+        ready(&nodes).await;
+        let certificate = certified(&nodes[0], 8).await;
+        advance(&nodes[..3], 30).await;
+        eventually(async || !nodes[3].status().await.unwrap().swarm.ready).await;
+        nodes[3].verify_certificate(certificate).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wiped_node_reads_the_set_of_a_block_that_a_longer_retention_still_owes() {
+    let cluster = Cluster::new(4);
+    let start = |at, retained, slot| {
+        let builder = cluster.builder(at).then(Cluster::set(5, &cluster.validators));
+        builder.retained_slots(retained).slot(slot).start().unwrap()
+    };
+    let mut nodes = [0, 1, 2, 3].map(|at| start(at, 1000, 1));
+    ready(&nodes).await;
+    let certificate = certified(&nodes[1], 1).await;
+    let root = certificate.header().id().root;
+    for (at, node) in nodes.iter_mut().enumerate() {
+        eventually(async || node.custody(root).is_ok_and(|held| !held.is_empty())).await;
+        node.shutdown().await;
+        *node = start(at, 100, 1);
+    }
+    ready(&nodes).await;
+    for slot in 2..=150 {
+        advance(&nodes, slot).await;
+    }
+    nodes[3].shutdown().await;
+    std::fs::remove_dir_all(cluster.data_dir(3)).unwrap();
+    let node = start(3, 100, 150);
+    node.advance_slot(150).await.unwrap();
+    node.ready().await.unwrap();
+    eventually(async || node.verify_certificate(certificate.clone()).await.is_ok()).await;
+}

@@ -82,19 +82,27 @@ impl Membership {
     /// True if a block of `slot` may be certified by the stakes of `epoch`, which is this node's set for it.
     /// Each signer names its own set, so it is enough that nothing is known against this one.
     pub fn may_certify(&self, epoch: &Epoch, slot: Slot) -> bool {
-        self.trusts_stakes(epoch)
-            && self.has_set(slot)
-            && !self.is_in_unknown_set(slot)
-            && !self.is_in_lacked_past(slot)
+        self.trusts_stakes(epoch) && self.has_sole_set(slot)
+    }
+
+    /// True if this node has a set for `slot`, and knows of no other that may be that slot's.
+    fn has_sole_set(&self, slot: Slot) -> bool {
+        self.has_set(slot) && !self.is_in_unknown_set(slot) && !self.is_in_lacked_past(slot)
     }
 
     /// The validator set of `slot`, if peers have named it, or its last slot leaves room for no other.
     /// Only such a set can show that another node's certificate is true or forged.
     pub fn known_set(&self, slot: Slot) -> Option<&std::sync::Arc<Epoch>> {
-        self.schedule_of(slot).filter(|epoch| {
-            self.may_certify(epoch, slot)
-                && (epoch.last_slot().is_some()
-                    || self.named.is_some_and(|[from, until]| (from..=until).contains(&slot)))
+        // Peers that have only gone on to a later set say nothing against this one.
+        let Standing { is_outvoted, unknown_set_from, .. } = self.standing;
+        self.schedule_of(slot).filter(|epoch| match epoch.last_slot() {
+            Some(last) => {
+                self.has_sole_set(slot) && (!is_outvoted || unknown_set_from > Some(last))
+            }
+            None => {
+                self.may_certify(epoch, slot)
+                    && self.named.is_some_and(|[from, until]| (from..=until).contains(&slot))
+            }
         })
     }
 

@@ -225,7 +225,8 @@ impl Driver {
         let named = members.lacked_past().into_iter();
         let named = named.flat_map(|[first, last]| self.sets.sequence.range(first..=last).rev());
         let sound = named.filter(|it| *it.1 == State::Sound).map(|it| *it.0);
-        sound.filter(|&slot| slot >= members.held_from() && !members.has_epoch(slot)).take(AHEAD)
+        let first_held = self.sets.begun_by(members.held_from()).unwrap_or(0);
+        sound.filter(move |&slot| slot >= first_held && !members.has_epoch(slot)).take(AHEAD)
     }
 
     /// Another directory has taken the place of the one that was listed.
