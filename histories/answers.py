@@ -5,7 +5,7 @@ import math
 
 import streams
 from handover import Record
-from world import Node, set_of, stake_of
+from world import Node, set_of
 
 # "The list of a recent slot may still grow." A certified header has this long to reach a node.
 NEWS_SECONDS = 3
@@ -75,11 +75,7 @@ class Checker(streams.Checker):
             "it is not in the slot's set": record["node"] not in validators["members"],
         }
         facts += tuple(hint for hint, holds in hints.items() if holds)
-        since = min(when for when, _ in self.certified[slot].values())
-        lost = {number for number, it in enumerate(self.nodes) if it.disk_since > since}
-        has_lost_third = 3 * stake_of(lost, validators) > sum(validators["stakes"])
-        known = is_unnamed and record["node"] in lost and has_lost_third and "W126"
-        self.fail(record, kind, *facts, known=known)
+        self.fail(record, kind, *facts)
 
     # Lists, headers and readers.
 

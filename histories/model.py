@@ -10,7 +10,7 @@ import itertools
 from world import RECOVER_SECONDS, Debt, World, indexes_of, k_of, set_of, stake_of
 
 # Failures that look like these bugs are labelled. Take a label out when its bug is mended.
-KNOWN = {"W1", "W2", "W126", "S16", "N-keep9"}
+KNOWN = {"W1", "W2", "S16", "N-keep9"}
 # These rest on a step that takes under a few seconds, so a busy machine can cause them.
 TIMED = {"a calm validator loses every turn", "old blocks are not deleted"}
 # A publish that fails with one of these has signed nothing.

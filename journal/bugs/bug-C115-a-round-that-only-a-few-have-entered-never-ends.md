@@ -1,4 +1,4 @@
-# C115: a round that only a few have entered never ends (open)
+# C115: a round that only a few have entered never ends
 
 **Found by** the second test of custody and verdicts.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The header can be neither accepted nor ruled out, and a reader waits for one or the other.
 
-**Why it is open.** It was found too late for an attempt.
+**Fix.** A reader is told *missing* once such a header has been in dispute for 5 s.
 
-**Test.** Its script, which is expected to fail.
+**Test.** Its scripts, and `a_round_that_dead_validators_may_have_certified_is_missing`.
+
+**Cost.** None. That slot's list still gets 503, since the dead validators may have certified the block.

@@ -1,4 +1,4 @@
-# W119: after a restart, a fast chain's empty slot is called expired (open)
+# W119: after a restart, a fast chain's empty slot is called expired
 
 **Found by** the test of the record.
 
@@ -6,7 +6,9 @@
 
 **Cause.** The node does not know the slot's age. Peers say which slots have had their time, but a peer that has restarted says the same as one for which none has.
 
-**What failed.** Calling a slot young while an earlier slot's block is owed. A node that was stopped owes its blocks for longer than its peers, and would then list a slot as empty whose block they have deleted. That is the worse answer.
-A fix needs peers to say since when they know the ages.
+**Fix.** Each list names the first slot of which its sender owes a block. An empty slot is listed if over a third of the stake owed an earlier block, and this disk has deleted no later one. A block of that slot would then still be here.
+The node's own earlier block is not enough: one that was stopped owes its blocks for longer than its peers.
 
-**Test.** `known_issue_w119_…`, which is expected to fail.
+**Test.** Its script, and `after_a_restart_an_empty_slot_outlasts_the_block_before_it`.
+
+**Cost.** After a restart of all, such a slot is listed for up to ten more minutes, as its blocks are. An empty slot before the oldest retained block is still called expired.

@@ -1,11 +1,13 @@
-# W152: a follower of a leaver and a stalled validator denies headers (open)
+# W152: a follower of a leaver and a stalled validator denies headers
 
 **Found by** the test of the fixes to sets and clients.
 
 **How it showed.** It said 404 of new certified blocks for the whole stall.
 
-**Cause.** It counts on an upstream whose last list was sure, though that one is now behind.
+**Cause.** A node that was behind still ended its list as one that lacks no header.
 
-**Why it is open.** It was found too late for an attempt.
+**Fix.** A node that is behind vouches for no slot in its list.
 
-**Test.** Its script, which is expected to fail.
+**Test.** Its script, and `a_follower_does_not_go_by_an_upstream_that_has_fallen_behind`.
+
+**Cost.** None.

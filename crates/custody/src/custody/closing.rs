@@ -1,15 +1,17 @@
 //! Whether a proposer has no block for a past slot, or only has not been heard.
 //!
 //! A quorum's lists show that a slot has no certified block yet. But a proposer that is cut off, or whose chain lags, can
-//! still bring one. That is ruled out once it has named a slot that is too late to sign in, and its list has been read
-//! since. A follower has both from an upstream.
+//! still bring one. Only its own *word* rules that out: a signed range of slots that it has passed without a block.
+//! Relays and upstreams pass the word on. They can withhold it, but cannot forge it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use swell_types::wire::lookup::Lookup;
+use rand::seq::IteratorRandom;
+use swell_types::seam::Command;
+use swell_types::wire::lookup::{Lookup, Turn};
 use swell_types::wire::repair::Slots;
-use swell_types::{PeerId, PublicKey, Slot, Time, quorum};
+use swell_types::{Checked, Dropped, Header, Offence, PeerId, PublicKey, Signature, Slot, Time};
 
 use super::parts::Parts;
 use crate::cx::{Cx, Env};
@@ -17,147 +19,242 @@ use crate::links;
 
 /// A proposer has this long to answer. A reader of many slots must not fall behind, and *missing* is never wrong.
 const PATIENCE: Duration = Duration::from_millis(1500);
-/// It has a quarter of that if its slot is this old, since the reader is behind already.
-const OLD: Duration = Duration::from_secs(30);
-/// One that has stayed silent is not waited for again, unless nobody has asked about it for this long.
-const SILENCE_MEMORY: Duration = Duration::from_secs(30);
-/// Peers are asked about one proposer this often at most.
+/// One that has stayed silent before has this long, and two round trips.
+const BRIEF_PATIENCE: Duration = Duration::from_millis(20);
+/// Words and silences are remembered for this long.
+const MEMORY: Duration = Duration::from_secs(30);
+/// A question is sent this often at most.
 const ASK_GAP: Duration = Duration::from_millis(100);
+/// So many relays are asked at once.
+const RELAYS: usize = 3;
+/// A word covers so many slots at most, and so many words of each proposer are kept.
+const SLOTS_PER_WORD: u64 = 64;
+const MAX_WORDS: usize = 16;
+/// With so many open questions, a peer's next is answered with [`Turn::Unknown`].
+const MAX_QUESTIONS: usize = 4096;
 
-/// The word of a proposer, or of an upstream, that the proposer can sign for no slot before some slot.
 #[derive(Clone, Copy, Debug)]
 struct Word {
-    peer: PeerId,
-    before: Slot,
-    /// An upstream has no word of earlier slots than this.
-    from: Option<Slot>,
+    slots: Slots,
+    signature: Signature,
     at: Time,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
-struct Inquiry {
-    /// The slot that has waited longest, and since when.
-    oldest: (Slot, Time),
-    asked_at: Time,
+/// It is open for one [`PATIENCE`], and given up for another. That ends its way round a ring of followers.
+#[derive(Clone, Debug, Default)]
+struct Question {
+    began_at: Time,
     sent_at: Option<Time>,
-    /// It counts once its peer's list has been read.
-    word: Option<Word>,
-    /// This node has each of the proposer's headers before this slot.
-    known_before: Slot,
-    /// But not of those before this one, for which a twin of the process that has answered may have signed.
-    known_from: Slot,
-    is_silent: bool,
+    /// The peers that have been asked, and have yet to answer.
+    asked: BTreeSet<PeerId>,
+    /// The peers that wait for the answer.
+    askers: BTreeSet<PeerId>,
 }
 
-/// There is one inquiry for each admitted validator at most.
 #[derive(Clone, Debug, Default)]
-pub struct Closing(BTreeMap<PublicKey, Inquiry>);
+pub struct Closing {
+    /// Each admitted validator's latest words, oldest first.
+    words: BTreeMap<PublicKey, VecDeque<Word>>,
+    /// When a question about each was last given up.
+    silent: BTreeMap<PublicKey, Time>,
+    questions: BTreeMap<(PublicKey, Slot), Question>,
+}
 
-/// True if this node and a validator would have a link if they could reach each other, and have none.
-fn is_gone(cx: &Env, peer: PeerId) -> bool {
-    let (members, set) = (cx.members, cx.members.current_epoch());
-    let both_hidden = members.is_out_of_reach() && members.is_hidden(peer);
-    let may_lack_link =
-        quorum::is_large(set) || cx.is_follower() || members.is_outside() || both_hidden;
-    !may_lack_link && set.validator(peer).is_some() && cx.link(peer).is_none()
+impl Closing {
+    fn word(&self, key: PublicKey, slot: Slot) -> Option<&Word> {
+        self.words.get(&key)?.iter().find(|word| word.slots.contains(slot))
+    }
+
+    fn keep(&mut self, key: PublicKey, word: Word) {
+        let words = self.words.entry(key).or_default();
+        words.push_back(word);
+        words.drain(..words.len().saturating_sub(MAX_WORDS));
+        self.silent.remove(&key);
+    }
+
+    pub fn on_tick(&mut self, cx: &Env) {
+        self.questions.retain(|&(key, slot), it| {
+            let age = cx.now - it.began_at;
+            let mut words = self.words.get(&key).into_iter().flatten();
+            if age >= PATIENCE && !it.asked.is_empty() && !words.any(|it| it.slots.contains(slot)) {
+                self.silent.insert(key, cx.now);
+            }
+            age < 2 * PATIENCE
+        });
+        self.silent.retain(|_, at| cx.now - *at < MEMORY);
+        // A chain that replays opens its slots again.
+        let last = *cx.members.live_slots().end();
+        self.words.retain(|_, words| {
+            words
+                .retain(|it| cx.now - it.at < if it.slots.end <= last { MEMORY } else { PATIENCE });
+            !words.is_empty()
+        });
+    }
+}
+
+/// Whom to ask for a proposer's word. All nodes may want the same one, so it is not dialled.
+fn sources(cx: &mut Cx, proposer: PeerId, may_relay: bool) -> Vec<PeerId> {
+    if cx.is_follower() {
+        cx.sources().filter(|link| links::has_room(link)).map(|link| link.peer).collect()
+    } else if cx.link(proposer).is_some_and(links::has_room) {
+        vec![proposer]
+    } else if may_relay && Some(proposer) != cx.members.me() {
+        cx.relays_to(proposer).into_iter().map(|link| link.peer).choose_multiple(cx.rng, RELAYS)
+    } else {
+        Vec::new()
+    }
 }
 
 impl Parts {
-    fn known(&self, inquiry: &Inquiry) -> Slots {
-        let known = Slots { start: inquiry.known_from, end: inquiry.known_before };
-        let read =
-            inquiry.word.and_then(|word| Some((word, self.keeper.list_of(word.peer, word.at)?)));
-        read.map_or(known, |(word, list)| Slots {
-            start: known.start.max(word.from.unwrap_or(list.twin_before)),
-            end: known.end.max(word.before),
-        })
+    fn header_of(&self, cx: &Env, slot: Slot, key: PublicKey) -> Option<Header> {
+        let blocks = self.keeper.blocks(None, Some(slot), usize::MAX, cx.members);
+        blocks.into_iter().filter_map(|it| it.0).find(|header| header.proposer == key)
     }
 
     /// True if this node has any header that a proposer will ever have for a slot, and false if the proposer is silent.
     pub fn has_heard_proposer(&self, cx: &Env, slot: Slot, key: PublicKey) -> Option<bool> {
-        let Some(peer) = cx.members.find(&key) else {
+        let is_closed = self.keeper.is_closed(cx, slot, self.monitor.passed_at(cx.members, slot));
+        if cx.members.find(&key).is_none() || cx.members.has_slot(slot, &key) == Some(false) {
+            return is_closed.then_some(true);
+        } else if self.header_of(cx, slot, key).is_some() {
             return Some(true);
-        };
-        let inquiry = self.closing.0.get(&key)?;
-        let known = self.known(inquiry);
-        if known.contains(slot) || cx.members.has_slot(slot, &key) == Some(false) {
-            return Some(true);
+        } else if let Some(word) = self.closing.word(key, slot) {
+            // A proposer that lies may have a certified block all the same.
+            return (is_closed || !self.keeper.may_have_missed(cx, word.at)).then_some(true);
         }
-        (slot < known.start || is_gone(cx, peer) || inquiry.is_silent).then_some(false)
+        let question = self.closing.questions.get(&(key, slot))?;
+        let rtt = question.asked.iter().filter_map(|&peer| cx.link(peer)?.rtt).max();
+        let patience = match self.closing.silent.contains_key(&key) {
+            true => PATIENCE.min(BRIEF_PATIENCE + 2 * rtt.unwrap_or_default()),
+            false => PATIENCE,
+        };
+        (question.asked.is_empty() || cx.now - question.began_at >= patience).then_some(false)
     }
 
     /// Takes the next step towards that answer.
     pub fn ask_proposer(&mut self, cx: &mut Cx, slot: Slot, key: PublicKey) {
-        let (members, Some(peer)) = (cx.members, cx.members.find(&key)) else { return };
-        let new = Inquiry { oldest: (slot, cx.now), ..Inquiry::default() };
-        let mut it = self.closing.0.get(&key).copied().unwrap_or(new);
-        let first_signable = |slot| members.calendar().before(slot, members.leeway() - 1);
-        let idle = cx.now - it.asked_at;
-        let Slots { start, end } = self.known(&it);
-        (it.known_from, it.known_before, it.asked_at) = (start, end, cx.now);
-        if key == members.key() {
-            (it.known_from, it.known_before) =
-                (self.keeper.twin_before(), first_signable(members.slot()));
+        if self.has_heard_proposer(cx, slot, key) == Some(true) {
+        } else if self.closing.word(key, slot).is_some() {
+            self.keeper.check(cx);
+        } else {
+            self.ask(cx, None, key, slot);
         }
-        it.word.take_if(|word| word.before <= it.known_before || cx.now - word.at >= PATIENCE);
-        it.is_silent &= it.oldest.0 >= it.known_before;
-        if it.oldest.0 < it.known_before || idle >= PATIENCE {
-            it.oldest = (slot, cx.now);
+    }
+
+    /// Seeks a proposer's word for a peer, or for this node.
+    pub fn ask(&mut self, cx: &mut Cx, asker: Option<PeerId>, key: PublicKey, slot: Slot) {
+        let Some(proposer) = cx.members.find(&key) else { return };
+        if key == cx.members.key() && self.closing.word(key, slot).is_none() {
+            self.give_word(cx, slot);
         }
-        let said = self.monitor.slot_of(peer).map(|(slot, at)| Word {
-            peer,
-            before: first_signable(slot),
-            from: None,
-            at,
-        });
-        it.word = it.word.or(said.filter(|word| word.before > slot.max(it.known_before)));
-        let patience = if slot < members.first_slot_within(OLD) { PATIENCE / 4 } else { PATIENCE };
-        it.is_silent = (it.is_silent && it.word.is_none()) || cx.now - it.oldest.1 >= patience;
-        match it.word {
-            _ if slot < it.known_before || key == members.key() => {}
-            Some(word) => self.keeper.read_list(cx, word.peer, word.at),
-            None if it.sent_at.is_some_and(|at| cx.now - at < ASK_GAP) => {}
-            None if cx.is_follower() => {
+        let is_known = self.turn(cx, key, slot) != Turn::Unknown;
+        if asker.is_some() && key == cx.members.key() && !is_known && self.may_give_word(cx, slot) {
+            // The peer asks again.
+            return;
+        }
+        let questions = &mut self.closing.questions;
+        if asker.is_some() && questions.len() >= MAX_QUESTIONS {
+            cx.command(Command::Dropped(Dropped::Request));
+            return self.answer(cx, asker, key, slot);
+        }
+        let new = Question { began_at: cx.now, ..Question::default() };
+        let it = questions.entry((key, slot)).or_insert(new);
+        let is_given_up = asker.is_some() && cx.now - it.began_at >= PATIENCE;
+        if !is_known && !is_given_up && it.sent_at.is_none_or(|at| cx.now - at >= ASK_GAP) {
+            // A validator's question is relayed once.
+            for peer in sources(cx, proposer, asker.is_none_or(links::is_follower)) {
                 it.sent_at = Some(cx.now);
-                for link in cx.sources().filter(|link| links::has_room(link)) {
-                    cx.send(link.peer, Lookup::AskPassed { proposer: key, slot });
+                it.asked.insert(peer);
+                cx.send(peer, Lookup::AskPassed { proposer: key, slot });
+            }
+        }
+        if is_known || is_given_up || it.asked.is_empty() {
+            self.answer(cx, asker, key, slot);
+        } else {
+            it.askers.extend(asker);
+        }
+    }
+
+    /// False if this process will never know that its key has no block for a slot.
+    fn may_give_word(&self, cx: &Env, slot: Slot) -> bool {
+        let from = self.keeper.sole_proposer_from(cx);
+        slot >= from || from == Slot::MAX || self.keeper.has_broken_off(cx, slot)
+    }
+
+    /// Signs that this key has no block from a slot on, as far as this process can know that.
+    fn give_word(&mut self, cx: &Env, slot: Slot) {
+        let (members, key) = (cx.members, cx.members.key());
+        let count = match slot >= self.keeper.sole_proposer_from(cx) {
+            true => SLOTS_PER_WORD,
+            false => self.keeper.has_broken_off(cx, slot).into(),
+        };
+        let first_signable = members.calendar().before(members.slot(), members.leeway() - 1);
+        let end = first_signable.min(slot.saturating_add(count));
+        let slots = self.keeper.until_own_header(cx, Slots { start: slot, end });
+        // A node whose slot is wrong may come back to this one.
+        let is_in_step = cx.view.is_caught_up(members) && !cx.view.is_ahead;
+        if !slots.is_empty() && is_in_step && self.keeper.is_in_touch(cx) {
+            let signature = cx.config.key.sign(&Turn::signed_bytes(&cx.config.chain, slots));
+            self.closing.keep(key, Word { slots, signature, at: cx.now });
+        }
+    }
+
+    fn turn(&self, cx: &Env, key: PublicKey, slot: Slot) -> Turn {
+        match (self.header_of(cx, slot, key), self.closing.word(key, slot)) {
+            (Some(header), _) => Turn::Taken { header: Box::new(header) },
+            (None, Some(&Word { slots, signature, .. })) => Turn::Unused { slots, signature },
+            (None, None) => Turn::Unknown,
+        }
+    }
+
+    fn answer(
+        &self,
+        cx: &mut Cx,
+        askers: impl IntoIterator<Item = PeerId>,
+        proposer: PublicKey,
+        slot: Slot,
+    ) {
+        let turn = self.turn(cx, proposer, slot);
+        for peer in askers {
+            if !cx.is_clogged(peer) {
+                cx.send(peer, Lookup::Passed { proposer, slot, turn: turn.clone() });
+            }
+        }
+    }
+
+    /// Each question is worth one signature check.
+    pub fn on_passed(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        key: PublicKey,
+        slot: Slot,
+        turn: &Turn,
+    ) {
+        let question = self.closing.questions.get_mut(&(key, slot));
+        if !question.is_some_and(|it| it.asked.remove(&peer)) {
+            return;
+        }
+        match *turn {
+            Turn::Taken { ref header } => match Checked::header(**header, &cx.config.chain) {
+                Some(header) => self.keeper.on_header(cx, header),
+                None => cx.command(Command::Ban(peer, Offence::BadHeader)),
+            },
+            Turn::Unused { slots, signature } if self.closing.word(key, slot).is_none() => {
+                let bytes = Turn::signed_bytes(&cx.config.chain, slots);
+                match slots.contains(slot) && key.signed(&bytes, &signature) {
+                    true => self.closing.keep(key, Word { slots, signature, at: cx.now }),
+                    false => cx.command(Command::Ban(peer, Offence::Malformed)),
                 }
             }
-            None => {
-                it.sent_at = Some(cx.now);
-                self.monitor.poll(cx, peer);
-            }
+            Turn::Unused { .. } | Turn::Unknown => {}
         }
-        self.closing.0.insert(key, it);
-    }
-
-    pub fn on_ask_passed(&mut self, cx: &mut Cx, peer: PeerId, proposer: PublicKey, slot: Slot) {
-        if links::is_follower(peer) && slot < *cx.members.live_slots().start() {
-            self.ask_proposer(cx, slot, proposer);
-            let slots = self.closing.0.get(&proposer).map_or(Slots::NONE, |it| self.known(it));
-            if slot < slots.end && !cx.is_clogged(peer) {
-                cx.send(peer, Lookup::Passed { proposer, slots });
-            }
+        let is_known = self.turn(cx, key, slot) != Turn::Unknown;
+        let question = self.closing.questions.get_mut(&(key, slot));
+        if let Some(it) = question.filter(|it| is_known || it.asked.is_empty()) {
+            it.asked.clear();
+            let askers = std::mem::take(&mut it.askers);
+            self.answer(cx, askers, key, slot);
         }
-    }
-}
-
-impl Closing {
-    pub fn on_passed(&mut self, cx: &Env, peer: PeerId, proposer: PublicKey, slots: Slots) {
-        let (from, before) = (Some(slots.start), slots.end);
-        if let Some(it) =
-            self.0.get_mut(&proposer).filter(|it| cx.is_follower() && before > it.known_before)
-        {
-            it.word.get_or_insert(Word { peer, before, from, at: cx.now });
-        }
-    }
-
-    pub fn on_tick(&mut self, cx: &Env) {
-        // A chain that replays opens its slots again.
-        let last = *cx.members.live_slots().end();
-        self.0.retain(|_, it| {
-            cx.now - it.asked_at < SILENCE_MEMORY
-                && (it.known_before <= last || cx.now - it.asked_at < PATIENCE)
-        });
     }
 }

@@ -4,7 +4,7 @@ mod closing;
 mod parts;
 mod replies;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -245,7 +245,22 @@ impl Custody {
         self.dispute(now, members, Subject::Slot(slot), asked_at).is_some()
     }
 
-    /// The [`Input::Dispute`] that a question of this time must wait for, if any.
+    /// True if the answer would say that there is no block, and a quorum has not closed the question.
+    fn is_denial(&self, now: Time, members: &Membership, subject: Subject) -> bool {
+        match subject {
+            Subject::Root(root) => self.keeper().facts(root, members).header.is_none(),
+            Subject::Slot(slot) if slot >= members.slot() || self.is_closed(now, members, slot) => {
+                false
+            }
+            Subject::Slot(slot) => {
+                let blocks = self.keeper().blocks(None, Some(slot), usize::MAX, members);
+                let signers = BTreeSet::from_iter(blocks.iter().filter_map(|it| it.1.proposer));
+                !members.all_proposers(slot, |key| signers.contains(key))
+            }
+        }
+    }
+
+    /// The [`Input::Check`] or [`Input::Dispute`] that a question of this time must wait for, if any.
     pub fn dispute(
         &self,
         now: Time,
@@ -256,6 +271,11 @@ impl Custody {
         if matches!(subject, Subject::Slot(slot) if self.is_slot_expired(now, members, slot, false))
         {
             return None;
+        }
+        if self.keeper().may_have_missed(&self.env(now, members), asked_at)
+            && self.is_denial(now, members, subject)
+        {
+            return Some(Input::Check);
         }
         let is_closed = |slot| self.is_closed(now, members, slot);
         let (slot, since) =

@@ -188,10 +188,10 @@ impl Parts {
         let root = match *message {
             Lookup::Find { find } => return self.on_find(cx, peer, find),
             Lookup::AskPassed { proposer, slot } => {
-                return self.on_ask_passed(cx, peer, proposer, slot);
+                return self.ask(cx, Some(peer), proposer, slot);
             }
-            Lookup::Passed { proposer, slots } => {
-                return self.closing.on_passed(cx, peer, proposer, slots);
+            Lookup::Passed { proposer, slot, ref turn } => {
+                return self.on_passed(cx, peer, proposer, slot, turn);
             }
             Lookup::Found { ref found } => {
                 if let Some(header) = self.search.on_found(cx, peer, found) {

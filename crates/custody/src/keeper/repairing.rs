@@ -5,6 +5,7 @@
 //! the lists of a quorum and of its keepers, and is not ready until it has what they showed. Readiness may stop
 //! waiting for a further peer or for a block, but the loop goes on asking. A follower's round reads its upstreams' lists.
 
+mod attendance;
 mod disputes;
 mod doubts;
 mod knowledge;

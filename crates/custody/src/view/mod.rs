@@ -211,21 +211,6 @@ impl Monitor {
         }
     }
 
-    /// The slot that a validator has last named, and when.
-    pub fn slot_of(&self, peer: swell_types::PeerId) -> Option<(Slot, Time)> {
-        match &self.source {
-            Source::Peers(peers) => peers.slot_of(peer),
-            Source::Upstreams(_) => None,
-        }
-    }
-
-    /// Asks a validator for its slot now.
-    pub fn poll(&mut self, cx: &mut Cx, peer: swell_types::PeerId) {
-        if let Source::Peers(peers) = &mut self.source {
-            peers.poll_anyhow(cx, peer);
-        }
-    }
-
     /// Takes a tick, a change of links, or a message.
     pub fn on_report(&mut self, cx: &mut Cx, mut local: Local, report: &Report) {
         let answered = cx.view.poll.map(|poll| poll.asked_at);

@@ -109,22 +109,6 @@ impl Peers {
         last.filter(|_| !proposers.is_empty() && !members.is_untold(slot))
     }
 
-    pub fn slot_of(&self, peer: PeerId) -> Option<(Slot, Time)> {
-        self.records.get(&peer)?.answer.map(|answer| (answer.state.slot, answer.heard_at))
-    }
-
-    /// Polls a validator on its link, or else through a relay. All nodes may want the same one, so it is not dialled.
-    pub fn poll_anyhow(&mut self, cx: &mut Cx, peer: PeerId) {
-        if cx.link(peer).is_some_and(links::has_room) {
-            self.poll(cx, peer);
-        } else if let Some(target) = cx.members.key_of(peer)
-            && let Some(relay) = cx.relays_to(peer).into_iter().choose(cx.rng)
-        {
-            let nonce = self.ask(cx, peer);
-            cx.send(relay.peer, Lookup::PollVia { target, nonce });
-        }
-    }
-
     /// Has at least this many links polled at the next tick.
     pub fn poll_soon(&mut self, count: usize) {
         self.extra_polls = self.extra_polls.max(count);

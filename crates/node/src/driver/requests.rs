@@ -179,15 +179,6 @@ impl Driver {
         self.check_retained_sets().map_err(transient)
     }
 
-    /// If a question must wait for fresh lists, has them read and gives the question's time. With no time, it is asked now.
-    pub fn await_lists(&mut self, asked_at: Option<Time>) -> Option<Time> {
-        let asked_at = asked_at.unwrap_or(self.now.time);
-        self.swarm().needs_check(asked_at).then(|| {
-            self.handle(custody::Input::Check);
-            asked_at
-        })
-    }
-
     /// A get begins, at the time that this gives.
     pub fn on_asked(&mut self, root: Root, slot: Option<Slot>) -> Time {
         self.handle(custody::Input::Asked(root, slot));

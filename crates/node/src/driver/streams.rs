@@ -29,6 +29,8 @@ pub enum Age {
     Closing,
     /// That, but its proposer is silent, and may yet bring a block.
     Unheard,
+    /// That, but it has a header which this node can neither accept nor rule out.
+    Disputed,
     /// Its time is over, and those who may have its block are away.
     OutOfReach,
     Expired,
@@ -94,20 +96,32 @@ impl Driver {
             Age::Expired
         } else if header.is_some() {
             Age::Over
-        } else if self.swarm().is_closed(slot) && !self.swarm().doubts_slot(slot) {
-            // Any validator may have been named for a slot that this node was not told.
-            let has_none = !self.swarm().live().members().is_untold(slot)
-                || self.swarm().live().members().key_count() == 1;
-            let is_heard = proposer.map_or(Some(has_none), |key| {
-                self.handle(custody::Input::AskProposer(slot, key));
-                self.swarm().has_heard_proposer(slot, key)
-            });
-            is_heard
-                .map_or(Age::Closing, |is_heard| if is_heard { Age::Over } else { Age::Unheard })
         } else {
-            self.handle(custody::Input::Close(slot));
-            Age::Open
+            self.close(slot, proposer)
         };
         Ok(Sighting { next, header, age })
+    }
+
+    /// Asks a quorum and the proposer about a past slot that has no header here.
+    fn close(&mut self, slot: Slot, proposer: Option<PublicKey>) -> Age {
+        let (is_closed, is_disputed) =
+            (self.swarm().is_closed(slot), self.swarm().doubts_slot(slot));
+        if !is_closed || is_disputed {
+            self.handle(custody::Input::Close(slot));
+        }
+        // Any validator may have been named for a slot that this node was not told.
+        let members = self.swarm().live().members();
+        let has_none = is_closed && (!members.is_untold(slot) || members.key_count() == 1);
+        let is_heard = proposer.map_or(Some(has_none), |key| {
+            self.handle(custody::Input::AskProposer(slot, key));
+            self.swarm().has_heard_proposer(slot, key)
+        });
+        match is_heard {
+            Some(true) if !is_disputed => Age::Over,
+            None | Some(false) if !is_closed => Age::Open,
+            _ if is_disputed => Age::Disputed,
+            None => Age::Closing,
+            Some(_) => Age::Unheard,
+        }
     }
 }

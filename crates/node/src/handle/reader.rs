@@ -3,12 +3,14 @@
 //! A reader is only a position in the node's own copy of the slices, so a slow one holds up nobody. Once the block
 //! has a header, the reader gets it as any client does, and goes on from its bytes.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swell_codec::Root;
 use swell_protocol::{PublicKey, Slot};
+use tokio::time::Instant;
 
 use super::Node;
 use super::get::{Outcome, RETRY_PAUSE};
@@ -21,6 +23,8 @@ use crate::items::streams::Next;
 const SLOT_POLL: Duration = Duration::from_millis(250);
 /// A block whose slot is over is sought for this long: the time in which any retained block is promised.
 const GET_TIMEOUT: Duration = Duration::from_secs(12);
+/// Within this time, the peers that are up have said whether they list a header.
+const DISPUTE_PATIENCE: Duration = Duration::from_secs(5);
 
 /// What a reader gets next.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -94,6 +98,19 @@ pub struct StreamReader {
     /// The hash of all the slices that it has given.
     given: blake3::Hasher,
     end: Option<StreamEnd>,
+    /// When the slot was first over, and the node could not say whether it has a block.
+    unsure_since: OnceLock<Instant>,
+}
+
+/// How long a reader that has had so many bytes waits before it is told *missing*, if nothing else ends its wait.
+fn patience(age: Age, offset: u64) -> Option<Duration> {
+    match age {
+        // The proposer has gone in mid-stream. Once it is back, it brings the block or says that there is none.
+        Age::Unheard if offset > 0 => Some(GET_TIMEOUT),
+        Age::Unheard | Age::OutOfReach => Some(Duration::ZERO),
+        Age::Disputed => Some(DISPUTE_PATIENCE),
+        Age::Open | Age::Over | Age::Closing | Age::Expired => None,
+    }
 }
 
 impl Node {
@@ -102,7 +119,14 @@ impl Node {
     /// This works before, during and after the slot, and for a block that was not streamed. The cuts are no part of
     /// the block: another reader may get the same bytes in other slices, and a late one gets them in one.
     pub fn read_stream(&self, slot: Slot, proposer: Option<PublicKey>) -> StreamReader {
-        StreamReader { node: self.clone(), slot, proposer, given: blake3::Hasher::new(), end: None }
+        StreamReader {
+            node: self.clone(),
+            slot,
+            proposer,
+            given: blake3::Hasher::new(),
+            end: None,
+            unsure_since: OnceLock::new(),
+        }
     }
 }
 
@@ -140,16 +164,14 @@ impl StreamReader {
             };
             let (sighting, mut changes) = self.node.ask(look).await?;
             let sighting = sighting?;
+            let has_waited = patience(sighting.age, offset)
+                .is_some_and(|it| self.unsure_since.get_or_init(Instant::now).elapsed() >= it);
             return Ok(match (find(&sighting), sighting.next, sighting.header, sighting.age) {
                 (_, Next::Slice(slice), ..) => Err(StreamPart::Slice(slice)),
                 (Some(found), ..) => Ok(found),
                 (_, Next::Abandoned, None, _) => Err(abandoned(Abandonment::Withdrawn)),
-                (_, _, None, Age::Unheard) if offset == 0 => {
-                    Err(StreamPart::End(StreamEnd::Missing))
-                }
-                // A stream that has broken off must be called abandoned, even if its proposer is dead.
-                (_, _, None, Age::Over | Age::Unheard) => Err(abandoned(Abandonment::Unfinished)),
-                (_, _, None, Age::OutOfReach) => Err(StreamPart::End(StreamEnd::Missing)),
+                (_, _, None, Age::Over) => Err(abandoned(Abandonment::Unfinished)),
+                (_, _, None, _) if has_waited => Err(StreamPart::End(StreamEnd::Missing)),
                 (_, _, None, Age::Expired) => Err(StreamPart::End(StreamEnd::Expired)),
                 (.., age) => {
                     let pause = if age == Age::Closing { SLOT_POLL / 10 } else { SLOT_POLL };

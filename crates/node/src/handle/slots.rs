@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use swell_codec::Root;
-use swell_protocol::custody::Subject;
+use swell_protocol::custody::{Input, Subject};
 use swell_protocol::{BlockState, BlockStatus, PublicKey, Slot, Time};
 use tokio::time::{Instant, sleep};
 
@@ -65,13 +65,12 @@ impl Node {
         question: impl Fn(&mut Driver) -> Result<T, Error> + Copy + Send + 'static,
     ) -> Result<T, Error> {
         let deadline = Instant::now() + CHECK_PATIENCE;
-        let asked_at = self.ask(|driver| driver.swarm().now()).await?;
+        let asked_at = self.await_lists(subject).await?;
         // A node that was not in touch at first has not read lists for this question yet.
-        let question = move |driver: &mut Driver| match driver.await_lists(Some(asked_at)) {
+        let question = move |driver: &mut Driver| match read_lists(driver, subject, asked_at) {
             Some(_) => Err(Error::CatchingUp),
             None => question(driver),
         };
-        self.await_lists(subject).await?;
         loop {
             match self.ask(move |driver| (question(driver), driver.swarm().has_quorum())).await? {
                 (Err(Error::CatchingUp), true) if Instant::now() < deadline => {
@@ -82,43 +81,35 @@ impl Node {
         }
     }
 
-    /// Outside the validator set a node hears of blocks only from its peers' lists, so it reads them before it answers.
-    /// So does a node that has seen a header which it can neither accept nor rule out.
-    pub(super) async fn await_lists(&self, subject: Subject) -> Result<(), Error> {
-        self.wait_while(LISTS_PATIENCE, Driver::await_lists).await?;
-        self.wait_while(CHECK_PATIENCE, move |driver, at| dispute(driver, subject, at)).await
-    }
-
-    /// Repeats a step for as long as it gives the question's time, which the next step gets back.
-    async fn wait_while(
-        &self,
-        patience: Duration,
-        step: impl Fn(&mut Driver, Option<Time>) -> Option<Time> + Copy + Send + 'static,
-    ) -> Result<(), Error> {
-        let (deadline, mut asked_at) = (Instant::now() + patience, None);
-        while let Some(at) = self.ask(move |driver| step(driver, asked_at)).await? {
-            if Instant::now() >= deadline {
-                return Err(Error::CatchingUp);
+    /// Waits for the lists that a question needs, and gives the time at which it was asked.
+    ///
+    /// A denial rests on lists that are newer than the question. So does any answer outside the validator set, and beside
+    /// a header that the node can neither accept nor rule out.
+    pub(super) async fn await_lists(&self, subject: Subject) -> Result<Time, Error> {
+        let asked_at = self.ask(|driver| driver.now.time).await?;
+        let (began, mut checked) = (Instant::now(), Instant::now());
+        loop {
+            match self.ask(move |driver| read_lists(driver, subject, asked_at)).await? {
+                None => return Ok(asked_at),
+                Some(Input::Check) if began.elapsed() < LISTS_PATIENCE => checked = Instant::now(),
+                Some(Input::Dispute(..)) if checked.elapsed() < CHECK_PATIENCE => {}
+                Some(_) => return Err(Error::CatchingUp),
             }
-            asked_at = Some(at);
-            sleep(LISTS_POLL).await;
+            sleep(LISTS_POLL.min(began.elapsed())).await;
         }
-        Ok(())
     }
 }
 
-fn dispute(driver: &mut Driver, subject: Subject, asked_at: Option<Time>) -> Option<Time> {
-    let asked_at = asked_at.unwrap_or(driver.swarm().now());
-    let input = driver.swarm().dispute(subject, asked_at)?;
-    driver.handle(input);
-    Some(asked_at)
+/// Has the lists read that a question of this time still lacks, and says which.
+fn read_lists(driver: &mut Driver, subject: Subject, asked_at: Time) -> Option<Input> {
+    let swarm = driver.swarm();
+    let check = swarm.needs_check(asked_at).then_some(Input::Check);
+    let input = check.or_else(|| swarm.dispute(subject, asked_at))?;
+    driver.handle(input.clone());
+    Some(input)
 }
 
 fn list(driver: &mut Driver, slot: Slot) -> Result<Option<SlotBlocks>, Error> {
-    // The lists that this call has waited for may have brought another header.
-    if dispute(driver, Subject::Slot(slot), Some(Time::ZERO)).is_some() {
-        return Err(Error::CatchingUp);
-    }
     let is_current = driver.knows_headers(slot);
     let (swarm, members) = (driver.swarm(), driver.swarm().live().members());
     let (proposers, rows) = (members.proposers(slot), swarm.slot_blocks(slot));
@@ -135,7 +126,7 @@ fn list(driver: &mut Driver, slot: Slot) -> Result<Option<SlotBlocks>, Error> {
     }
     let has_block = |key: &PublicKey| blocks.binary_search_by_key(key, |it| it.proposer).is_ok();
     let is_expired = swarm.is_slot_expired(slot, is_current.is_ok());
-    if proposers.is_empty() || members.is_untold(slot) || !proposers.iter().all(has_block) {
+    if !members.all_proposers(slot, has_block) {
         is_current?;
     }
     Ok((!is_expired).then_some(SlotBlocks { slot, proposers, blocks }))

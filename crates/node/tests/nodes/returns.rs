@@ -65,8 +65,7 @@ async fn a_wiped_node_judges_no_header_by_an_older_set_than_one_that_the_chain_h
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "slot 11")]
-async fn known_issue_w119_after_a_restart_an_empty_slot_outlasts_the_block_before_it() {
+async fn after_a_restart_an_empty_slot_outlasts_the_block_before_it() {
     let cluster = Cluster::new(4);
     let nodes = cluster.start().await;
     outrun(&cluster, &nodes).await;
@@ -79,6 +78,17 @@ async fn known_issue_w119_after_a_restart_an_empty_slot_outlasts_the_block_befor
             "slot {slot}"
         );
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it is called expired")]
+async fn known_issue_w119_after_a_restart_an_empty_slot_before_the_oldest_block_is_listed() {
+    let cluster = Cluster::new(4);
+    let nodes = cluster.start().await;
+    outrun(&cluster, &nodes).await;
+    let node = restart(&cluster, &nodes[3]).await;
+    node.ready().await.unwrap();
+    assert!(node.slot_blocks(9).await.unwrap().is_some(), "it is called expired");
 }
 
 #[tokio::test(flavor = "multi_thread")]

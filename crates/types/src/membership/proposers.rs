@@ -141,6 +141,12 @@ impl Membership {
         })
     }
 
+    /// True if all the proposers of `slot` are known, and each passes a test.
+    pub fn all_proposers(&self, slot: Slot, test: impl Fn(&PublicKey) -> bool) -> bool {
+        let proposers = self.proposers(slot);
+        !proposers.is_empty() && !self.is_untold(slot) && proposers.iter().all(test)
+    }
+
     /// Those of these slots for which the chain has named a proposer.
     pub fn named(&self, slots: RangeInclusive<Slot>) -> impl DoubleEndedIterator<Item = Slot> {
         self.told.keys.range(slots).map(|(&slot, _)| slot)

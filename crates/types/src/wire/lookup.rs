@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use swell_codec::{Commitment, Root};
 
+use super::repair::Slots;
 use super::{Control, Field, List, Malformed, Sink, wire_enum, wire_struct};
 use crate::{ChainId, Header, PublicKey, Receipt, Signature, Slot};
 
@@ -35,10 +36,10 @@ wire_enum! {
         11 => Linked { set: u64, positions: List<u16, MAX_LINKED> },
         /// The first slots of the sender's validator sets that are over and still retained. Each is sent once on a link.
         12 => PastSets { first_slots: List<Slot, PAST_SETS_PER_MESSAGE> },
-        /// Asks an upstream whether a proposer can still bring a block for this slot.
+        /// Asks a proposer, a relay or an upstream whether that proposer can still bring a block for this slot.
         13 => AskPassed { proposer: PublicKey, slot: Slot },
-        /// The answer, if it is no: the upstream has every header that the proposer will ever have for these slots.
-        14 => Passed { proposer: PublicKey, slots: super::repair::Slots },
+        /// The answer to `AskPassed`.
+        14 => Passed { proposer: PublicKey, slot: Slot, turn: Turn },
         /// What `PastSets` does not say. It follows every change, and opens a link unless it is empty.
         20 => SetNotes { notes: SetNotes },
     }
@@ -147,6 +148,27 @@ impl Statement {
     pub fn signed_bytes(&self, chain: &ChainId) -> Vec<u8> {
         let mut bytes = [&b"swell status"[..], &chain.0].concat();
         self.write(&mut super::primitives::Into(&mut bytes));
+        bytes
+    }
+}
+
+wire_enum! {
+    /// What has become of a proposer's slot.
+    pub enum Turn {
+        /// The sender cannot find out.
+        0 => Unknown,
+        /// It has this block.
+        1 => Taken { header: Box<Header> },
+        /// The proposer has signed that it has no block for these slots, and will have none.
+        2 => Unused { slots: Slots, signature: Signature },
+    }
+}
+
+impl Turn {
+    /// The bytes that are signed for [`Unused`](Self::Unused).
+    pub fn signed_bytes(chain: &ChainId, slots: Slots) -> Vec<u8> {
+        let mut bytes = [&b"swell unused"[..], &chain.0].concat();
+        slots.write(&mut super::primitives::Into(&mut bytes));
         bytes
     }
 }

@@ -149,8 +149,10 @@ wire_struct! {
         pub emptied_in: Option<Slot>,
         /// Earlier slots were deleted under a shorter retention.
         pub deleted_before: Slot,
-        /// Another process with the sender's key may have signed for earlier slots.
-        pub twin_before: Slot,
+        /// The first slot of which the sender owes a block, if a fast chain has outrun that.
+        pub owed_from: Option<Slot>,
+        /// Another process or disk with the sender's key may have signed receipts for earlier slots, or with none for any.
+        pub signer_from: Option<Slot>,
         /// True if the sender hears of new blocks only from lists.
         pub is_outside: bool,
     }
@@ -164,9 +166,16 @@ impl Coverage {
         slot: Slot::MAX,
         emptied_in: None,
         deleted_before: 0,
-        twin_before: 0,
+        owed_from: None,
+        signer_from: Some(0),
         is_outside: false,
     };
+
+    /// True if a later list of the same sender may cover more.
+    pub fn may_grow(self) -> bool {
+        self.signer_from.is_none()
+            || Self { owed_from: None, signer_from: Some(0), ..self } != Self::FULL
+    }
 }
 
 wire_struct! {

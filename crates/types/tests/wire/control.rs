@@ -40,6 +40,7 @@ fn lookups(header: Header, receipt: &Receipt) -> Vec<(&'static str, Control)> {
         has_certificate: true,
     });
     let receipts = List(vec![receipt.clone()]);
+    let passed = |turn| Lookup::Passed { proposer: key, slot: 300, turn };
     named(vec![
         ("Lookup::Setup", Lookup::Setup { setup }),
         ("Lookup::Poll", Lookup::Poll { nonce, is_urgent: true }),
@@ -58,10 +59,9 @@ fn lookups(header: Header, receipt: &Receipt) -> Vec<(&'static str, Control)> {
             },
         ),
         ("Lookup::AskPassed", Lookup::AskPassed { proposer: header.proposer, slot: 300 }),
-        (
-            "Lookup::Passed",
-            Lookup::Passed { proposer: header.proposer, slots: Slots { start: 3, end: 301 } },
-        ),
+        ("Lookup::Passed", passed(Turn::Unused { slots: Slots { start: 3, end: 301 }, signature })),
+        ("Lookup::Passed, taken", passed(Turn::Taken { header: header.into() })),
+        ("Lookup::Passed, unknown", passed(Turn::Unknown)),
         ("Lookup::PollVia", Lookup::PollVia { target: key, nonce }),
         ("Lookup::PollFor", Lookup::PollFor { asker: key, nonce }),
         ("Lookup::Signed", Lookup::Signed { statement, signature }),
@@ -88,7 +88,8 @@ fn repairs(header: Header) -> Vec<(&'static str, Control)> {
         slot: 301,
         emptied_in: Some(8),
         deleted_before: 2,
-        twin_before: 3,
+        owed_from: Some(3),
+        signer_from: Some(4),
         is_outside: true,
     };
     let route = Route { asker: header.proposer, lister: header.proposer, id: 5 };

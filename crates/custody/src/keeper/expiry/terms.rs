@@ -55,8 +55,11 @@ impl Keeper {
             // A node that was stopped owes its blocks for longer than peers list the slot's others.
             slot < cx.view.aged && (slot < self.aged_slot(cx.now) || !self.has_seen_begin(slot))
         } else {
-            // After all have restarted, nobody knows an earlier slot's age. It is over if nobody owes a block of it.
-            slot < cx.view.aged || (knows_headers && !self.has_seen_begin(slot))
+            // After all have restarted, nobody knows an earlier slot's age. It is young if its block would still be here.
+            let would_be_kept = !cx.members.follows_clock()
+                && self.was_listed(slot)
+                && slot >= self.ledger.ended_before.max(self.deleted_before());
+            slot < cx.view.aged || (knows_headers && !self.has_seen_begin(slot) && !would_be_kept)
         }
     }
 }

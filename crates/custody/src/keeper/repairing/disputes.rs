@@ -87,17 +87,7 @@ impl Keeper {
     fn rules_out(&self, cx: &Env, candidate: &Candidate, since: Time) -> bool {
         if !cx.is_follower() {
             // A block that is only too large for this node may be its slot's, so its proposer's word has weight.
-            let proposer = cx
-                .members
-                .find(&candidate.header.proposer)
-                .filter(|_| !is_too_large(cx, candidate));
-            return self.is_ruled_out(
-                cx,
-                candidate.header.slot,
-                since,
-                &candidate.vouchers,
-                proposer,
-            );
+            return self.is_ruled_out(cx, candidate, since, is_too_large(cx, candidate));
         }
         // One honest upstream is enough, and it may be the one that lists the header.
         let mut lists = self.repairing.blocks.since(since);

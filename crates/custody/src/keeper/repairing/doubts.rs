@@ -12,13 +12,14 @@ use std::time::Duration;
 
 use swell_types::quorum::{self, Weight};
 use swell_types::wire::repair::{Coverage, Slots};
-use swell_types::{Epoch, IndexSet, PeerId, Slot, Time};
+use swell_types::{Epoch, PeerId, Slot, Time};
 
 use super::knowledge::first_open;
 use crate::DiskJob;
 use crate::cx::{Cx, Env};
 use crate::keeper::Keeper;
 use crate::keeper::expiry::is_slot_guessed;
+use crate::repair::Candidate;
 
 /// A node notices within this time that it has been cut off.
 const NOTICE_TIME: Duration = Duration::from_secs(5);
@@ -48,11 +49,13 @@ pub struct Doubt {
     pub since: Time,
     /// A peer that is in an earlier slot than this has yet to share the doubt, so it must not settle it.
     arose_in: Slot,
+    /// The earliest `since` of the doubts that this one joins.
+    arose_at: Time,
 }
 
 impl Doubt {
     pub fn new(slots: Slots, since: Time) -> Self {
-        Self { slots, since, arose_in: 0 }
+        Self { slots, since, arose_in: 0, arose_at: since }
     }
 }
 
@@ -93,6 +96,7 @@ impl Doubts {
             let oldest = open.remove(0);
             open[0].slots = open[0].slots.join(oldest.slots);
             open[0].since = open[0].since.max(oldest.since);
+            open[0].arose_at = open[0].arose_at.min(oldest.arose_at);
             open[0].arose_in = open[0].arose_in.max(oldest.arose_in);
         }
     }
@@ -141,7 +145,7 @@ impl Doubts {
                 || quorum::validators(set).any(|peer| set.stake(peer) != current.stake(peer))
         };
         if sets(cx).any(|(set, own)| own.meets(slots) && differs(set)) {
-            self.add(Proof::Denial, Doubt { slots, since: cx.now, arose_in });
+            self.add(Proof::Denial, Doubt { arose_in, ..Doubt::new(slots, cx.now) });
         }
     }
 }
@@ -230,35 +234,45 @@ impl Keeper {
             || (!signers.includes_honest() && cx.reached(set, is_read).is_quorum())
     }
 
-    /// True if so many lists since this time lack a header of this slot that it can have no certificate.
-    /// Its `proposer` counts towards no certificate, so its list counts with those once it has been read.
+    /// True if so many lists since this time lack a header that it can have no certificate.
+    /// Its proposer counts towards no certificate, so its list counts with those, unless it `may_have_slot`.
     pub(in crate::keeper) fn is_ruled_out(
         &self,
         cx: &Env,
-        slot: Slot,
+        candidate: &Candidate,
         since: Time,
-        vouchers: &IndexSet,
-        proposer: Option<PeerId>,
+        may_have_slot: bool,
     ) -> bool {
+        let (slot, vouchers) = (candidate.header.slot, &candidate.vouchers);
+        let proposer = cx.members.find(&candidate.header.proposer);
         let set = cx.members.epoch_of(slot).unwrap_or(cx.quorum.epoch());
+        // Once a second validator has the header, it may be the last signer whose disk has not been replaced or restored.
+        let is_seconded =
+            vouchers.iter().map(PeerId).any(|it| Some(it) != proposer && set.stake(it) > 0);
         let lacks_it = |peer: PeerId| {
             let list = self.repairing.blocks.coverage(peer, since);
             list.is_some_and(|list| {
                 !list.emptied_in.is_some_and(|it| may_have_signed(cx, it, slot))
+                    && (!is_seconded || list.signer_from.is_some_and(|first| slot >= first))
             }) && !vouchers.contains(peer.0)
         };
         let lacking = Weight::of(set, quorum::validators(set).filter(|&it| lacks_it(it)));
         let is_no_signer = |&it: &PeerId| {
             lacks_it(it)
                 || (Some(it) == proposer
+                    && !may_have_slot
                     && self.repairing.blocks.coverage(it, Time::ZERO).is_some())
         };
-        if cx.complete_quorum(set, quorum::validators(set).filter(is_no_signer)) {
-            // That an emptied node lacks the header says nothing, however much stake it has.
+        let no_signers = || quorum::validators(set).filter(is_no_signer);
+        let me = cx.members.me().filter(|_| !is_seconded || slot >= self.sole_signer_from());
+        if Weight::of(set, no_signers().chain(me)).is_quorum() {
+            // However much stake this node has, another disk may have signed with it.
             let emptied_in = self.repairing.knowledge.doubts.emptied_in;
-            return !emptied_in.is_some_and(|it| may_have_signed(cx, it, slot))
+            let is_emptied = emptied_in.is_some_and(|it| may_have_signed(cx, it, slot));
+            let others = if is_emptied { lacking } else { Weight::of(set, no_signers()) };
+            return (!is_emptied && self.has_watched(slot))
                 || cx.members.count_others(set) == 0
-                || lacking.without(set, cx.members.me()).is_majority();
+                || others.without(set, cx.members.me()).is_majority();
         }
         if !quorum::is_large(set) {
             return false;
@@ -289,7 +303,7 @@ impl Keeper {
     /// True if a slot has been in doubt for so long that those who could vouch for it must be away.
     pub(crate) fn has_long_doubted(&self, now: Time, slot: Slot) -> bool {
         let mut doubts = self.repairing.knowledge.doubts.iter();
-        doubts.any(|doubt| doubt.slots.contains(slot) && now - doubt.since >= NOTICE_TIME)
+        doubts.any(|doubt| doubt.slots.contains(slot) && now - doubt.arose_at >= NOTICE_TIME)
     }
 
     /// Drops the slots that have expired or are vouched for from both ends of each doubt.
@@ -349,15 +363,6 @@ impl Keeper {
         let emptied_in = self.repairing.knowledge.doubts.emptied_in();
         let has_blocks = !self.may_lack_blocks()
             && !emptied_in.is_some_and(|slot| self.lacks_header_before(cx, slot));
-        let has_past =
-            |slot| self.ledger.in_slots(0..slot).any(|(_, it)| it.claim.signed().is_some());
-        if is_in_step
-            && self.twin_before() == 0
-            && emptied_in.is_some_and(|it| it < Slot::MAX && has_past(it))
-        {
-            // A block of its earlier disk may be at a validator that is away.
-            self.note_twin(cx);
-        }
         let doubts = &mut self.repairing.knowledge.doubts;
         if is_in_step && doubts.emptied_in == Some(Slot::MAX) {
             doubts.emptied_in = Some(cx.frontier().max(cx.view.reached));

@@ -5,6 +5,7 @@
 //! check that began after the last gap. A root's latest header, a slot's list and a stream's end also wait until
 //! their slots are no longer [in doubt](super::doubts).
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -14,10 +15,12 @@ use swell_types::seam::Command;
 use swell_types::wire::repair::{Coverage, Sequel, Slots};
 use swell_types::{PeerId, Slot, Time};
 
+use super::attendance::Attendance;
 use super::doubts::{Doubts, Proof, closing_slot, sets};
 use super::{DIAL_PATIENCE_AFTER_LOSS, LIST_PATIENCE, PAUSE, Repairing, Round};
 use crate::cx::{Cx, Env, LINGER};
 use crate::keeper::Keeper;
+use crate::ledger::Blocks;
 use crate::{Subject, links};
 
 /// After this long without a tick, the node has yet to read what its peers have sent meanwhile.
@@ -42,10 +45,12 @@ pub struct Knowledge {
     outage_at: Time,
     partitioned_since: Option<Time>,
     was_ahead: bool,
-    twin_before: Slot,
+    pub attendance: Attendance,
     pub doubts: Doubts,
     /// Honest peers have deleted earlier slots under a shorter retention.
     deleted_before: Slot,
+    /// Since the last outage, honest peers have listed the blocks of every slot from this one on.
+    listed_from: Option<Slot>,
     running: Option<Check>,
     ended: Option<Check>,
     passes_in_tick: usize,
@@ -63,6 +68,8 @@ impl Knowledge {
     /// Nothing that was read before now counts, not even for readiness.
     pub fn on_outage(&mut self, cx: &Env) {
         (self.outage_at, self.running, self.ended) = (cx.now, None, None);
+        self.listed_from = None;
+        self.attendance.on_outage(cx);
         self.on_leap(cx);
     }
 
@@ -75,6 +82,7 @@ impl Knowledge {
         self.passes_in_tick = 0;
         if elapsed >= STALL {
             self.stall_at = cx.now;
+            self.attendance.on_outage(cx);
             self.on_leap(cx);
         }
     }
@@ -164,10 +172,14 @@ impl Repairing {
         sure.map(|it| *it.1).chain(self.first_list_at).filter(|&at| at >= since).min()
     }
 
-    /// True if this node hears of new blocks only from lists. It is outside the set, or so is each upstream that it can go by.
+    /// True if this node hears of new blocks only from lists. It is outside a live set, or so is each upstream that it can go by.
     fn is_outside(&self, cx: &Env) -> bool {
         if !cx.is_follower() {
-            return cx.members.is_outside();
+            // Peers may be in any live slot.
+            let (members, live) = (cx.members, cx.members.live_slots());
+            let mut sets =
+                [live.start(), live.end()].into_iter().filter_map(|&it| members.epoch_of(it));
+            return members.is_outside() || sets.any(|set| set.find(&members.key()).is_none());
         }
         let is_outside = |peer: PeerId| {
             let number = cx.config.upstreams.get(peer.index()).and_then(|key| cx.members.find(key));
@@ -256,8 +268,12 @@ impl Keeper {
 
     /// True if this node must check again for a client that has asked at this time.
     pub(crate) fn needs_check(&self, cx: &Env, asked_at: Time) -> bool {
-        let state = &self.repairing;
-        state.is_outside(cx) && self.is_in_touch(cx) && !state.knowledge.has_checked_since(asked_at)
+        self.repairing.is_outside(cx) && self.may_have_missed(cx, asked_at)
+    }
+
+    /// True if this node seems to be in touch, but has read no quorum's lists since this time. A cut may have just begun.
+    pub(crate) fn may_have_missed(&self, cx: &Env, since: Time) -> bool {
+        self.is_in_touch(cx) && !self.repairing.knowledge.has_checked_since(since)
     }
 
     /// Earlier slots have been deleted, here or at honest peers, perhaps under a shorter retention.
@@ -265,15 +281,13 @@ impl Keeper {
         self.expiry.deleted_before.max(self.repairing.knowledge.deleted_before)
     }
 
-    /// Another process with this key may have been signing until now.
-    pub(crate) fn note_twin(&mut self, cx: &Env) {
-        self.repairing.knowledge.twin_before =
-            cx.members.calendar().after(cx.frontier(), cx.members.leeway());
+    fn first_owed(&self) -> Slot {
+        self.ledger.list(Blocks::Served).items(0).next().map_or(Slot::MAX, |it| it.slot)
     }
 
-    /// The value of [`Coverage::twin_before`].
-    pub(crate) fn twin_before(&self) -> Slot {
-        self.repairing.knowledge.twin_before
+    /// True if no block of this slot can have been deleted before this node heard of it.
+    pub(in crate::keeper) fn was_listed(&self, slot: Slot) -> bool {
+        self.repairing.knowledge.listed_from.is_some_and(|first| slot >= first)
     }
 
     /// Begins a check, unless one is running.
@@ -309,7 +323,8 @@ impl Keeper {
 
     fn coverage(&self, cx: &Env, is_for_follower: bool) -> Coverage {
         let (members, doubts) = (cx.members, &self.repairing.knowledge.doubts);
-        let is_sound = self.is_in_touch(cx) && !self.may_lack_blocks();
+        let is_sound =
+            self.is_in_touch(cx) && !self.may_lack_blocks() && !cx.view.is_behind(members);
         let [mut unheard, mut unproven] = [Proof::Latest, Proof::Denial]
             .map(|proof| if is_sound { doubts.extent(proof) } else { Slots::ALL });
         if cx.view.is_ahead {
@@ -339,9 +354,13 @@ impl Keeper {
             slot: if is_changing { members.slot() } else { Slot::MAX },
             emptied_in: doubts.emptied_in().filter(|_| !is_for_follower),
             deleted_before: if deleted > members.oldest_slot() { deleted } else { 0 },
-            twin_before: Some(self.twin_before())
-                .filter(|&it| it > members.oldest_with_epoch())
-                .unwrap_or(0),
+            owed_from: Some(self.first_owed())
+                .filter(|&it| it < members.oldest_slot() && !members.follows_clock()),
+            signer_from: match self.sole_signer_from() {
+                Slot::MAX => None,
+                slot if slot <= members.oldest_slot().min(self.aged_slot(cx.now)) => Some(0),
+                slot => Some(slot),
+            },
             is_outside: self.repairing.is_outside(cx),
         }
     }
@@ -373,6 +392,7 @@ impl Keeper {
 
     /// Ends the check if it has its lists. Begins one if there has been a gap, and asks the links that it lacks.
     pub(in crate::keeper) fn run_check(&mut self, cx: &mut Cx) {
+        self.follow_start(cx);
         let state = &mut self.repairing;
         state.knowledge.doubts.follow_sets(cx);
         // A check that ends may have begun before the last gap, and the next may need no list.
@@ -415,6 +435,7 @@ impl Keeper {
 
     /// A list says nothing of the slots that its sender has deleted, though a longer retention may have them again.
     fn follow_deletions(&mut self, cx: &Env) {
+        let own = cx.members.me().map(|me| (me, Reverse(self.first_owed())));
         let Repairing { blocks, knowledge, .. } = &mut self.repairing;
         let deleted = blocks.since(Time::ZERO).map(|(peer, list)| (peer, list.deleted_before));
         let honest = match cx.is_follower() {
@@ -422,6 +443,15 @@ impl Keeper {
             false => quorum::honest_max(cx.quorum.epoch(), deleted.filter(|it| it.1 > 0)),
         };
         knowledge.deleted_before = honest.unwrap_or(0);
+        let lists = blocks.since(knowledge.outage_at);
+        let owed = lists.filter_map(|(peer, list)| Some((peer, Reverse(list.owed_from?))));
+        let honest = match cx.is_follower() {
+            true => owed.map(|it| it.1).min(),
+            false => quorum::honest_max(cx.quorum.epoch(), owed.chain(own)),
+        };
+        let retained = cx.members.calendar().oldest_listed(cx.frontier());
+        let firsts = honest.map(|it| it.0).into_iter().chain(knowledge.listed_from);
+        knowledge.listed_from = Some(firsts.fold(retained, Slot::min));
     }
 
     /// Dials one more validator at each tick, once the links have long failed to end a check.

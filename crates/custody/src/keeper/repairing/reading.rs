@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use swell_types::seam::Command;
-use swell_types::wire::repair::{Coverage, Slots};
+use swell_types::wire::repair::Slots;
 use swell_types::{PeerId, Slot, Time, quorum};
 
 use super::doubts::{Doubt, has_few_links, sets};
@@ -42,23 +42,6 @@ impl Reading {
 }
 
 impl Keeper {
-    /// What a peer's list covers, if it has been read since this time.
-    pub(crate) fn list_of(&self, peer: PeerId, since: Time) -> Option<&Coverage> {
-        self.repairing.blocks.coverage(peer, since)
-    }
-
-    /// Reads one peer's list, unless that has been done since this time.
-    pub(crate) fn read_list(&mut self, cx: &mut Cx, peer: PeerId, since: Time) {
-        if self.list_of(peer, since).is_some() {
-            return;
-        } else if cx.is_live(peer) {
-            self.repairing.blocks.begin(cx.now, peer, None);
-        } else if !cx.is_follower() {
-            self.repairing.blocks.begin_relayed(cx.now, peer);
-        }
-        self.ask_for_lists(cx);
-    }
-
     pub(super) fn read_for_doubts(&mut self, cx: &mut Cx) {
         let (now, unwatched) = (cx.now, self.unwatched(cx));
         let Repairing { knowledge, reading, blocks, .. } = &mut self.repairing;
@@ -74,8 +57,7 @@ impl Keeper {
         let is_due = |&peer: &PeerId| {
             let is_stale = |&at: &Time| {
                 blocks.coverage(peer, since).is_none_or(|list| {
-                    *list != Coverage::FULL
-                        && now - at >= (at - since).clamp(READ_AGAIN[0], READ_AGAIN[1])
+                    list.may_grow() && now - at >= (at - since).clamp(READ_AGAIN[0], READ_AGAIN[1])
                 })
             };
             !blocks.is_running(peer) && blocks.completed().get(&peer).is_none_or(is_stale)

@@ -369,19 +369,3 @@ fn a_block_that_was_supplied_again_is_not_expired_while_its_holder_is_down() {
         assert_eq!(absence(&mut net, 1, other), Absence::Expired);
     }
 }
-
-#[test]
-#[should_panic(expected = "a closed slot has gained a block")]
-fn known_issue_w70_a_slot_stays_open_while_its_proposer_is_cut_off() {
-    let mut net = Net::new(4, 0, by_default);
-    net.cut(0);
-    let root = published(&mut net, [0]);
-    net.advance(6);
-    net.run(2);
-    net.input(1, Input::Close(1));
-    let (custody, members) = net.nodes[1].process.as_ref().unwrap();
-    let was_closed = custody.is_closed(net.now, members, 1);
-    net.nodes[0].is_cut_off = false;
-    assert!(net.run_until(30, |net| net.hold([1], root)));
-    assert!(!was_closed, "a closed slot has gained a block");
-}

@@ -113,3 +113,59 @@ fn emptied_nodes_do_not_rule_out_a_header_that_the_last_signer_lists() {
     (1..5).for_each(|node| net.wipe(node));
     assert!(!net.run_until(40, |net| net.header(4, root) == Ok(None)));
 }
+
+#[test]
+fn a_denial_waits_for_lists_that_are_newer_than_the_question() {
+    let mut net = Net::new(4, 0, by_default);
+    net.nodes[3].delayed_mail = Some(Vec::new());
+    net.pause(Duration::from_millis(1));
+    let (root, asked_at) = (published(&mut net, 0..3), net.now);
+    net.advance(1);
+    let awaited = |net: &Net| {
+        let (custody, members) = net.nodes[3].process.as_ref().unwrap();
+        [crate::Subject::Root(root), crate::Subject::Slot(1), crate::Subject::Root(unknown())]
+            .map(|subject| custody.dispute(net.now, members, subject, asked_at))
+    };
+    awaited(&net).into_iter().for_each(|it| net.input(3, it.expect("the block is denied")));
+    assert!(awaited(&net).iter().all(Option::is_some));
+    net.release(3);
+    assert!(awaited(&net).iter().all(Option::is_none));
+    assert!(net.header(3, root).unwrap().is_some());
+}
+
+#[test]
+fn restored_signers_do_not_rule_out_a_header_that_another_signer_lists() {
+    for is_one_wiped in [true, false] {
+        let mut net = without_schedule(7);
+        named_and_published(&mut net, 0..7);
+        net.run(5);
+        let backups = [2, 3].map(|node| net.nodes[node].disk.clone());
+        net.advance(1);
+        // No list is read until the two signers are back.
+        net.tamper = |_, ends, message| {
+            if let Control::Repair { message: Repair::Compare { id, .. } } = message {
+                *id = 0;
+            }
+            ends
+        };
+        let root = named_and_published(&mut net, 0..4);
+        net.advance(6);
+        net.restart_with(2, backups[0].clone());
+        net.restart_with(3, if is_one_wiped { Default::default() } else { backups[1].clone() });
+        net.tamper = |_, ends, _| ends;
+        let denier = |net: &Net| (2..7).find(|&node| net.header(node, root) == Ok(None));
+        assert!(!net.run_until(40, |net| denier(net).is_some()), "denied by {:?}", denier(&net));
+    }
+}
+
+#[test]
+fn validators_that_have_run_throughout_rule_out_a_round_that_two_have_entered() {
+    let mut net = without_schedule(7);
+    net.run(5);
+    net.advance(1);
+    let root = named_and_published(&mut net, 0..2);
+    net.advance(6);
+    net.restart(6);
+    net.run(10);
+    assert_eq!([5, 6].map(|node| first_answer(&mut net, node, root, 2)), [None; 2]);
+}

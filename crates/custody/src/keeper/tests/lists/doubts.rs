@@ -350,3 +350,35 @@ fn an_emptied_signer_that_is_ready_makes_no_republished_block_expired() {
     net.wait_until_ready(1);
     assert_eq!([1, 3].map(|node| absence(&mut net, node, root)), [Absence::CatchingUp; 2]);
 }
+
+#[test]
+fn a_validator_that_is_a_quorum_denies_no_block_that_its_spare_may_have_signed_for() {
+    for has_met_spare in [true, false] {
+        let mut net = with_stakes(&[10, 10, 10, 70], 0, Arc::new(Told));
+        net.run(10);
+        net.cut(3);
+        net.advance(1);
+        let root = named_and_published(&mut net, 0..3);
+        net.run(10);
+        (0..10).for_each(|_| net.advance(1));
+        net.stop(2);
+        net.nodes[3].is_cut_off = false;
+        if has_met_spare {
+            net.call(3, |custody, now, members| custody.on_twin(now, members));
+        }
+        net.run(2);
+        assert_never_denied(&mut net, 3..4, root);
+        net.start(2);
+        assert_soon_known(&mut net, 3..4, root);
+    }
+}
+
+#[test]
+fn a_leaver_that_is_a_slot_behind_reads_lists_before_it_answers() {
+    let mut net = Net::new(5, 0, with_used_disk);
+    net.replace_sets(&[(0, 0..5), (10, 0..4)], false);
+    net.advance(8);
+    net.run(5);
+    let (custody, members) = net.nodes[4].process.as_ref().unwrap();
+    assert!(custody.needs_check(net.now, members, net.now));
+}

@@ -336,3 +336,69 @@ fn a_wiped_proposer_does_not_speak_for_its_earlier_slots() {
     tree.run(10);
     assert_eq!(hear_proposer(&mut tree, 1, root), (false, false));
 }
+
+/// Ends slot 1 with no block.
+fn pass_empty_slot(tree: &mut Tree) {
+    tree.net.advance(6);
+    tree.run(5);
+}
+
+#[test]
+fn a_proposers_word_reaches_followers_and_validators_that_have_no_link_to_it() {
+    for count in [4, 140] {
+        let mut tree = Tree::new(Net::new(count, 0, by_default));
+        tree.run(3);
+        let far = (1..count).find(|it| !tree.net.linked(0).contains(it)).unwrap_or(3);
+        let sentry = tree.follow(&[far]);
+        let nodes = [tree.follow(&[sentry]), sentry, far, 1, 0];
+        pass_empty_slot(&mut tree);
+        assert_eq!(nodes.map(|node| hear_proposer(&mut tree, node, unknown()).0), [true; 5]);
+    }
+}
+
+#[test]
+fn a_restarted_proposer_does_not_speak_for_its_earlier_slots() {
+    for is_backup in [true, false] {
+        let mut tree = Tree::new(Net::new(7, 0, by_default));
+        let backup = tree.net.nodes[0].disk.clone();
+        let root = published(&mut tree.net, [0, 6]);
+        tree.net.stop(6);
+        tree.net.advance(1);
+        published(&mut tree.net, 0..6);
+        tree.net.restart_with(0, if is_backup { backup } else { Default::default() });
+        pass_empty_slot(&mut tree);
+        tree.net.restart(0);
+        tree.run(10);
+        assert_eq!(hear_proposer(&mut tree, 1, root), (false, false));
+    }
+}
+
+#[test]
+fn a_follower_does_not_go_by_an_upstream_that_has_fallen_behind() {
+    let mut tree = Tree::new(Net::new(6, 0, by_default));
+    tree.net.replace_sets(&[(0, 0..6), (3, 0..5)], false);
+    tree.net.advance(10);
+    let node = tree.follow(&[5, 2]);
+    for slot in 12..30 {
+        tree.net.slot = slot;
+        [0, 1, 3, 4, 5].into_iter().for_each(|it| tree.net.tell(it, slot));
+        tree.run(1);
+    }
+    let root = published(&mut tree.net, [0, 1, 3, 4]);
+    assert_eq!(tree.header(node, root), Ok(Some(29)));
+}
+
+#[test]
+fn an_upstream_cannot_forge_a_proposers_word() {
+    use swell_types::wire::lookup::Turn;
+    let mut tree = Tree::new(Net::new(4, 0, by_default));
+    let (node, proposer) = (tree.follow(&[3]), tree.net.config(0).key.public());
+    tree.net.cut(0);
+    let root = published(&mut tree.net, [0]);
+    pass_empty_slot(&mut tree);
+    let (liar, slots) = (tree.net.config(3), swell_types::wire::repair::Slots::only(1));
+    let signature = liar.key.sign(&Turn::signed_bytes(&liar.chain, slots));
+    let lie = Lookup::Passed { proposer, slot: 1, turn: Turn::Unused { slots, signature } };
+    tree.mail.push_back((node, Report::Message(PeerId(0), Box::new(lie.into()))));
+    assert_eq!(hear_proposer(&mut tree, node, root), (false, false));
+}

@@ -1,0 +1,104 @@
+//! The slots in which only this process can have used its key.
+//!
+//! A restart looks the same as a restored backup, and a spare may sign while this process is cut off. So for other
+//! slots the ledger does not show all that the key has signed.
+
+use std::ops::Range;
+
+use swell_types::wire::repair::Slots;
+use swell_types::{Header, Slot};
+
+use super::Round;
+use crate::cx::Env;
+use crate::keeper::Keeper;
+use crate::keeper::expiry::is_slot_guessed;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Attendance {
+    /// The last slot that had begun when this process first caught up.
+    started_in: Option<Slot>,
+    /// Whether the disk and the chain were both new then. That is known once the first lists have been read.
+    is_first: Option<bool>,
+    /// The slot in which the last outage has ended.
+    returned_in: Slot,
+    /// A twin that this process has met may have signed for earlier slots.
+    twin_before: Slot,
+}
+
+impl Attendance {
+    pub fn on_outage(&mut self, cx: &Env) {
+        self.returned_in = cx.frontier();
+    }
+}
+
+impl Keeper {
+    pub(super) fn follow_start(&mut self, cx: &Env) {
+        let it = &mut self.repairing.knowledge.attendance;
+        if it.is_first.is_some() || !cx.view.is_caught_up(cx.members) || is_slot_guessed(cx) {
+            return;
+        }
+        // A chain that replays has been further.
+        let reached = if cx.members.follows_clock() { 0 } else { cx.view.reached };
+        let started_in = *it.started_in.get_or_insert(cx.frontier().max(reached));
+        if self.repairing.round == Round::Complete {
+            let is_new = !cx.config.has_run && cx.members.calendar().oldest(started_in) == 0;
+            let is_first = is_new && self.seen_headers(0..started_in).next().is_none();
+            self.repairing.knowledge.attendance.is_first = Some(is_first);
+        }
+    }
+
+    /// Another process with this key may have been signing until now.
+    pub(crate) fn note_twin(&mut self, cx: &Env) {
+        self.repairing.knowledge.attendance.twin_before =
+            cx.members.calendar().after(cx.frontier(), cx.members.leeway());
+    }
+
+    /// The first slot from which every receipt of this key is this process's.
+    pub(in crate::keeper) fn sole_signer_from(&self) -> Slot {
+        self.sole_from(|slot| slot.saturating_add(1))
+    }
+
+    /// True if this process has also had no outage since a slot, in which a twin could have come and gone unseen.
+    pub(in crate::keeper) fn has_watched(&self, slot: Slot) -> bool {
+        slot >= self.sole_signer_from() && slot > self.repairing.knowledge.attendance.returned_in
+    }
+
+    /// The first slot from which every header of this key is this process's.
+    pub(crate) fn sole_proposer_from(&self, cx: &Env) -> Slot {
+        self.sole_from(|slot| cx.members.calendar().after(slot, cx.members.leeway()))
+    }
+
+    /// `beyond` gives the first slot that a process in some slot cannot sign for.
+    fn sole_from(&self, beyond: impl Fn(Slot) -> Slot) -> Slot {
+        let it = self.repairing.knowledge.attendance;
+        it.twin_before.max(match it.started_in.zip(it.is_first) {
+            Some((_, true)) => 0,
+            Some((slot, false)) => beyond(slot),
+            None => Slot::MAX,
+        })
+    }
+
+    /// The first of these slots, as far as the ledger shows that this key has no header there.
+    pub(crate) fn until_own_header(&self, cx: &Env, slots: Slots) -> Slots {
+        if slots.is_empty() || self.is_unread() || self.is_slot_expired(cx, slots.start, true) {
+            return Slots::NONE;
+        }
+        let headers = self.seen_headers(slots.start..slots.end);
+        let own = headers.filter(|header| header.proposer == cx.members.key());
+        Slots { end: own.map(|header| header.slot).fold(slots.end, Slot::min), ..slots }
+    }
+
+    /// The signed headers of these slots, accepted or not.
+    fn seen_headers(&self, slots: Range<Slot>) -> impl Iterator<Item = &Header> {
+        let claimed = self.ledger.in_slots(slots.clone()).filter_map(|it| it.1.claim.signed());
+        let candidates = self.candidates.iter().map(|it| &*it.header);
+        claimed.chain(candidates.filter(move |header| slots.contains(&header.slot)))
+    }
+
+    /// True if the last process has reserved this slot, and has stopped before it had a root.
+    pub(crate) fn has_broken_off(&self, cx: &Env, slot: Slot) -> bool {
+        cx.config.last_signed == Some(slot)
+            && cx.config.last_recorded < Some(slot)
+            && slot >= self.repairing.knowledge.attendance.twin_before
+    }
+}

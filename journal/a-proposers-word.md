@@ -1,0 +1,21 @@
+# A proposer's word
+
+*Abandoned* is the only denial that is final. A quorum cannot justify it, since a proposer that is cut off may still bring its block.
+
+At first a node inferred that there was none: it polled the proposer's slot, and then read its list. That failed in four ways.
+
+- A list that had the header counted as one that lacked it, if the reader's node could not accept the header (W149).
+- A process spoke for what an earlier disk had signed (W151).
+- After a slice, silence passed for the proposer's word (W135).
+- A follower took one upstream's word for all of it.
+
+Now the proposer [signs a range of slots](../crates/custody/src/custody/closing.rs) that it has passed without a block. Relays and upstreams keep it and pass it on, and cannot forge it.
+
+| choice | why |
+|---|---|
+| a process [speaks only for its own time](../crates/custody/src/keeper/repairing/attendance.rs) | a restart looks like a restored backup |
+| it also speaks for a slot that its last process reserved and left without a root | a stream that a restart breaks must be called abandoned |
+| a quorum's lists are still read | a proposer that lies may have a certified block |
+| a reader that has had a slice waits 12 s for a silent proposer | most restarts and cuts then end with the true verdict, and not with *missing* |
+
+The second row is wrong if a power cut takes the root's record just after the signature, or if the disk is a snapshot from mid-stream. The block must then also be at nobody that a quorum hears.
