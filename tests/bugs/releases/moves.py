@@ -7,16 +7,35 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "leases"))
 
-from hosts import PORT, Network, block, conclude, happens, insist, signs_soon, start_spare
+from hosts import (
+    PORT,
+    Network,
+    block,
+    both_sign,
+    conclude,
+    cut,
+    heal,
+    insist,
+    move_address,
+    part,
+    reports_equivocation,
+    signs_soon,
+    start_spare,
+)
 
 __all__ = [
     "Network",
     "block",
+    "both_sign",
     "change_host",
     "conclude",
     "copy_disk",
-    "happens",
+    "cut",
+    "heal",
     "insist",
+    "move_address",
+    "part",
+    "reports_equivocation",
     "signs_soon",
     "start_spare",
 ]
