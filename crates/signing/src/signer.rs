@@ -256,6 +256,7 @@ impl Signer {
             }
             Report::Tick(links) => self.on_tick(now, members, links),
             Report::Header(header) => self.on_header(now, members, **header),
+            Report::Slice(id) => self.witness.grantor.on_slice(id.proposer, id.slot, members),
             Report::Late(_) => self.witness.records.on_late_block(now),
             Report::Message(peer, control) if self.linked.contains(peer) => {
                 if let Control::Signing { message } = &**control {

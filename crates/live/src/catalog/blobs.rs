@@ -9,6 +9,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use swell_types::seam::Report;
+
 use super::{Catalog, Refusal};
 use crate::cx::Cx;
 use crate::membership::Membership;
@@ -142,6 +144,9 @@ impl Catalog {
         self.checks.on_useful();
         let alias = self.aliases.take(cx, header.id());
         let record = BlobRecord { header, alias, seen_at: cx.now, is_rebuilt: false };
+        if record.is_slice() {
+            cx.report(Report::Slice(record.header.id()));
+        }
         let earlier = self.blobs.insert(record.header.id(), record);
         assert!(earlier.is_none(), "a blob is added twice");
         alias

@@ -5,7 +5,7 @@
 //! never shows that. A voter is *sole* if it has no twin, or that stands by or has stopped. A process votes if:
 //!
 //! - it is sole itself;
-//! - it has had the key, and most of its own voters answer it, one of them sole; or all of them do;
+//! - it has had the key, and most of its own voters answer it, and either one is sole or each has a process on this side;
 //! - all its voters answer, one of them sole, and so do theirs. The other side then has no sole validator.
 //!
 //! A refusal counts as an answer, or validators that all have spares would wait for each other after an outage. But
@@ -110,8 +110,9 @@ impl Support {
             && !voters.are_sampled()
             && voters.peers().all(|it| live(it).is_some_and(|it| now - it.since >= REVOCATION))
             && sole().any(|it| it.rival < Some(Rival::Lease));
-        let has_sole =
-            voters.are_sampled() || sole().any(|it| it.heard_at.is_some_and(|at| now - at < LEASE));
+        let excludes_spares = voters.are_sampled()
+            || voters.peers().all(|it| live(it).is_some())
+            || sole().any(|it| it.heard_at.is_some_and(|at| now - at < LEASE));
         let has_had_key = matches!(role, Role::Active | Role::Sole);
         let is_enough = |&since: &Time| {
             let are_all_heard = voters.peers().all(|it| self.has_heard(it, since));
@@ -119,7 +120,7 @@ impl Support {
                 self.has_heard(peer, since) && (has_key || !live(peer).is_some_and(Word::deposes))
             };
             (has_all && are_all_heard)
-                || (has_had_key && (has_sole || are_all_heard) && voters.is_majority(supports))
+                || (has_had_key && excludes_spares && voters.is_majority(supports))
         };
         let mut times = Vec::from_iter(self.words.values().filter_map(|it| it.heard_at));
         times.sort_unstable();

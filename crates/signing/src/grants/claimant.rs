@@ -10,7 +10,7 @@ use swell_types::wire::grants::{
 use swell_types::{Config, Membership, PeerId, Slot, Time};
 
 use super::taken;
-use crate::slots::{could_sign, is_false, is_guessed};
+use crate::slots::is_guessed;
 
 /// It changes whenever the disk must be told of the claimant.
 pub(crate) type Version = (ProcessId, usize, u8, bool, Role, Taken, Option<ProcessId>, Option<u32>);
@@ -136,7 +136,7 @@ impl Claimant {
     pub fn legacy(&self, members: &Membership) -> Past {
         let own = [self.holder.process].into_iter().chain(self.ended_ancestors());
         let released = own.chain(self.past.released.0.iter().copied()).take(MAX_RELEASED);
-        let taken = taken::union(self.past.taken, self.used(members));
+        let taken = taken::union(self.past.taken, taken::signed(self.last_used, members));
         Past { released: List(released.collect()), held_in: self.past.held_in, taken }
     }
 
@@ -216,20 +216,6 @@ impl Claimant {
         }
         if before != (true, self.twin, self.ended, self.ancestors.len()) {
             self.told.clear();
-        }
-    }
-
-    /// What this process and its ancestors may have signed, but for false slots. A block for a later height leaves
-    /// the rounds before it free.
-    pub fn used(&self, members: &Membership) -> Taken {
-        let present = taken::present(members);
-        let is_early = self.last_used.is_some_and(|last| {
-            last > present
-                && (could_sign(present, last, members) || is_false(last, present, members))
-        });
-        match is_early {
-            true => Taken { early_in: Some(present), ..Taken::default() },
-            false => Taken { until: self.last_used, ..Taken::default() },
         }
     }
 

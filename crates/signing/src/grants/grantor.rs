@@ -144,6 +144,13 @@ impl Grantor {
         }
     }
 
+    /// No header shows a stream that has broken off, so later disks of its key must be told of it.
+    pub fn on_slice(&mut self, key: PublicKey, slot: Slot, members: &Membership) {
+        if let Some(tenure) = self.grants.get_mut(&key) {
+            tenure.streamed = taken::union(tenure.streamed, taken::signed(Some(slot), members));
+        }
+    }
+
     /// The link shows who has sent it, so only the next process checks the signature.
     pub fn on_release(&mut self, members: &Membership, peer: PeerId, release: &Release) {
         if let Some(key) = members.key_of(peer)

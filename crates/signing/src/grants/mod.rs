@@ -116,7 +116,7 @@ impl Grants {
     /// True if no other process can have signed `slot`. `are_all_heard` says that every witness of its set has answered.
     pub fn leave_free(&self, slot: Slot, are_all_heard: bool, members: &Membership) -> bool {
         let is_free = |taken| !taken::covers(taken, slot, are_all_heard, members);
-        if !is_free(self.floor) {
+        if !is_free(self.floor) || (are_all_heard && !is_free(self.lost())) {
             return false;
         } else if self.is_sampled(slot, members) {
             return is_free(self.sampled.taken());
@@ -124,6 +124,13 @@ impl Grants {
         self.agree(slot, members, |peer, taken| {
             is_free(taken) && (!self.needs_votes || self.votes.will_give(peer, slot, members))
         })
+    }
+
+    /// What any voter says of a holder that has ended with its disk. One alone may have seen its stream.
+    fn lost(&self) -> Taken {
+        let last = self.held.values().filter_map(|it| it.offer.predecessor);
+        let guesses = last.filter(|it| it.rival == Rival::Replaced).map(|it| it.guess);
+        guesses.fold(Taken::default(), taken::union)
     }
 
     /// True if what a quorum's grants withhold passes the test.
@@ -407,7 +414,9 @@ impl Grants {
             let most = rank(*all.get(count)?);
             all.into_iter().filter(|&it| rank(it) <= most).reduce(taken::union)
         });
-        least.min_by_key(|&it| rank(it)).filter(|&it| {
+        let least = least.min_by_key(|&it| rank(it))?;
+        let least = if covers(least, false) { taken::union(least, self.lost()) } else { least };
+        Some(least).filter(|&it| {
             taken::latest(it) <= Some(members.slot())
                 && (!covers(it, false) || voters.peers().all(|it| self.held.contains_key(&it)))
         })

@@ -42,6 +42,18 @@ pub(crate) fn present(members: &Membership) -> Slot {
     if is_guessed(members) { UNTOLD } else { members.slot() }
 }
 
+/// The slots up to the `last` that was signed, unless that is false. A block for a later height leaves the rounds before it free.
+pub(crate) fn signed(last: Option<Slot>, members: &Membership) -> Taken {
+    let present = present(members);
+    let is_early = last.is_some_and(|last| {
+        last > present && (could_sign(present, last, members) || is_false(last, present, members))
+    });
+    match is_early {
+        true => Taken { early_in: Some(present), ..Taken::default() },
+        false => Taken { until: last, ..Taken::default() },
+    }
+}
+
 /// Puts the `current` slot in the place of false ones, which would keep the key from signing for good.
 pub(crate) fn corrected(taken: Taken, current: Slot, members: &Membership) -> Taken {
     map(taken, |slot| if is_false(slot, current, members) { current } else { slot })

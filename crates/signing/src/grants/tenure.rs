@@ -24,6 +24,8 @@ pub(super) struct Tenure {
     /// What the holder may have signed without votes. Absent while it needs none.
     before_votes: Option<Taken>,
     pub offer: Offer,
+    /// The slots of the key's slices that this process has seen.
+    pub streamed: Taken,
     /// The latest slot in which the holder is known to have had a link here, by its own count or this node's.
     pub heard_in: Slot,
 }
@@ -45,11 +47,11 @@ impl Tenure {
     pub fn read(grant: Grant, (heard_in, predecessor): (Slot, Option<Predecessor>)) -> Self {
         let Grant { holder, before_votes, taken, rival, .. } = grant;
         let offer = Offer { predecessor, taken, rival };
-        Self { holder, before_votes, offer, heard_in }
+        Self { holder, before_votes, offer, streamed: Taken::default(), heard_in }
     }
 
     pub fn stored(&self) -> (Grant, (Slot, Option<Predecessor>)) {
-        let Self { holder, before_votes, offer, heard_in } = *self;
+        let Self { holder, before_votes, offer, heard_in, .. } = *self;
         let Offer { predecessor, taken, rival } = offer;
         (Grant { holder, before_votes, reserved: None, taken, rival }, (heard_in, predecessor))
     }
@@ -58,8 +60,14 @@ impl Tenure {
 impl Case<'_> {
     /// The tenure that the claim gets after the `last`, unless it must wait for that holder's lease.
     pub fn next(&self, last: Option<Tenure>) -> Option<Tenure> {
-        let claim = self.claim;
-        let new = |offer| Tenure { holder: claim.holder, before_votes: None, offer, heard_in: 0 };
+        let (claim, streamed) = (self.claim, last.map(|it| it.streamed).unwrap_or_default());
+        let new = |offer| Tenure {
+            holder: claim.holder,
+            before_votes: None,
+            offer,
+            streamed,
+            heard_in: 0,
+        };
         let mut tenure = match last {
             Some(last) if last.holder == claim.holder => last,
             Some(last) => new(self.offer_after(last)?),
@@ -137,7 +145,7 @@ impl Case<'_> {
         let none = Taken::default();
         match last.before_votes {
             _ if last.holder.socket == self.claim.holder.socket => {
-                Taken { lost_in: present, ..none }
+                Taken { lost_in: present, ..last.streamed }
             }
             Some(before) if !self.members.follows_clock() => {
                 taken::union(before, Taken { until: present, ..none })

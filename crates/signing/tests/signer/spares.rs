@@ -153,6 +153,19 @@ fn spares_that_need_each_other_take_over_once_every_validator_answers() {
     }
 }
 
+#[test]
+fn all_four_fail_over_one_after_another() {
+    let mut net = mesh();
+    for (index, spare) in spares_of(&mut net, 4).into_iter().enumerate() {
+        net.run(2.0);
+        net.wipe(index);
+        net.nodes[index] = spare;
+        net.begin(net.slot);
+        net.run(2.0);
+        assert!(signs_among(&mut net, 4, 12.0), "{index}");
+    }
+}
+
 /// This is the other side of a partition in which three spares have the fourth validator.
 #[test]
 fn three_validators_that_lose_their_spares_and_the_fourth_wait_for_one_of_them() {

@@ -22,6 +22,8 @@ pub enum Report {
     /// A header's signature has been checked, or this node has just signed it. It may repeat, and it
     /// may be of any slot and out of turn.
     Header(Box<Checked<Header>>),
+    /// A slice of a stream has been checked, or this node has just signed it.
+    Slice(BlockId),
     /// Checked chunks of a root with no verdict: this node's lane of an overdue live block, or what a
     /// fetch has brought when it reaches its goal, stalls or leaves memory.
     Chunks(Commitment, Pieces),
