@@ -1,6 +1,6 @@
 # Grants of a key
 
-[Votes](votes-for-slots.md) kept two processes of a key apart only once they had met, and only in memory. Five ways to a second signature were left: S2 and S14 to S17.
+[Votes](votes-for-slots.md) kept two processes of a key apart only once they had met, and only in memory. Five ways to a second signature were left: S2 and S14 to S17. [The key's own word](the-keys-own-word.md) came next, and replaced the 45 s and the wait after a reboot.
 
 ## What we tried first: a grant for each slot
 
@@ -60,9 +60,8 @@ Each row has two runs that look the same to the process that is about to sign. I
 | of A to D, B is offline, and C and D grant the key | A's twin is parted with B, and C lies or has lost its disk | `a_voter_that_lies_…` |
 | A dies with its disk. The chain waits for its slot, and every validator says that it saw no block | A signed while cut off, or its only witness crashed before its write | `a_witness_that_crashes_…` |
 | A is wiped in slot 10, and later has slot 5000, while B is silent | A had signed slot 5000 under a wrong clock, and only B saw it | `n_sets9_…` |
-| A crashes in a told slot, and starts again | its volume is a snapshot that was taken while it ran, before a block that no witness shows | |
+| A crashes in a told slot, and starts again | its volume is a snapshot that was taken while it ran, before a block that no witness shows | `a_snapshot_of_…` |
 | of A to C, B is offline, and C grants the key to its first process | A's twin has begun with B | `among_three_twins_…` |
-| A's spare and B's take over, with C, while D is offline | A and B go on with D | `s18_…` |
 | all others with addresses are offline, and those behind NAT make up two thirds | A's twin has those with addresses | `twins_do_not_both_sign_if_…` |
 
 A grant for each slot would close the third and fourth rows, and narrow the fifth, at the price above. Grants that are relayed past NAT would close the last.

@@ -6,8 +6,8 @@
 
 **Cause.** A process that cannot rule out its own twin gave no vote.
 
-**Fix.** It votes after 45 s, or at once if it is a spare whose twin has given the key back.
+**Fix.** A process that stops tells its twin. Spares that need each other take over [once every validator answers them](../the-keys-own-word.md), since no quorum is then left for their twins. The first fix, a vote after 45 s, reopened S18.
 
-**Tests.** `two_spares_that_need_each_other_…` in `crates/signing/tests/signer`.
+**Test.** `spares_that_need_each_other_take_over_…` in `crates/signing/tests/signer`.
 
-**Cost.** [S18](bug-S18-a-voter-with-a-spare.md) is open for longer partitions.
+**Cost.** The other side of that partition must stop: three validators of four whose spares are silent, with the fourth down.

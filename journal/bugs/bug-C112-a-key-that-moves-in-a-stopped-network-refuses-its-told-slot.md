@@ -1,4 +1,4 @@
-# C112: a key that moves in a stopped network refuses its told slot (open)
+# C112: a key that moves in a stopped network refuses its told slot
 
 **Found by** the second test of grants.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A stop gives the key back only on live links.
 
-**Why it is open.** It was found too late for an attempt.
+**Fix.** The last peer to stop asks for [a release](../the-keys-own-word.md), and a process that was told no slot sends one too.
 
-**Test.** Its script, which is expected to fail.
+**Test.** `a_key_that_stops_after_its_voters_…` in `crates/signing/tests/signer`.
+
+**Cost.** A node whose peers have all stopped signs no later slot. It keeps the current one, so a move still loses a slot that had begun by then.

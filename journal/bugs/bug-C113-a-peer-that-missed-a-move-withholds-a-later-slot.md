@@ -1,4 +1,4 @@
-# C113: a peer that missed a move withholds a later slot (open)
+# C113: a peer that missed a move withholds a later slot
 
 **Found by** the second test of grants.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `is_outdated` needs the same socket.
 
-**Why it is open.** It was found too late for an attempt.
+**Fix.** Any peer passes the signed release on, and a disk that has won [knows better](../the-keys-own-word.md) than a voter that left before.
 
-**Test.** Its script, which is expected to fail.
+**Test.** `a_voter_that_has_missed_a_move_…` in `crates/signing/tests/signer`.
+
+**Cost.** A few small writes after a move.

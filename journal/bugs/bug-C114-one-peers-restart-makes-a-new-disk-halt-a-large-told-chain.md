@@ -1,4 +1,4 @@
-# C114: one peer's restart makes a new disk halt a large told chain (open)
+# C114: one peer's restart makes a new disk halt a large told chain
 
 **Found by** the second test of grants.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The key is given back only where the present link has had a claim, and `Sampled` believes one witness.
 
-**Why it is open.** It was found too late for an attempt.
+**Fix.** A release goes to every link, and one witness's copy replaces all the others' guesses.
 
-**Test.** Its script, which is expected to fail.
+**Test.** `in_a_large_set_one_witness_with_the_release_…` in `crates/signing/tests/signer`.
+
+**Cost.** None.

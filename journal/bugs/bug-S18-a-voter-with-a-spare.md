@@ -6,8 +6,8 @@
 
 **Cause.** The other validator voted on each side.
 
-**Fix.** A process with a twin votes only while it hears most of its own voters, or its twin stands by. It moves a grant only if it has heard them since the claim. A spare votes only once it has taken over.
+**Fix.** A process with a twin votes only on [evidence](../the-keys-own-word.md) that its twin does not, however long that takes. It moves a grant only if it has had that since the claim.
 
-**Tests.** `a_validator_with_a_spare_does_not_vote_…` in `crates/signing/tests/signer/spares.rs`.
+**Test.** `two_spares_do_not_take_over_in_a_long_partition` in `crates/signing/tests/signer`.
 
-**Cost.** In that partition neither side signs, but only for 45 s. Each side looks like a failover with one validator down, which [must end](bug-C101-spares-waited-for-each-other.md). So the bug is open for longer partitions: `known_issue_s18_…`.
+**Cost.** If two validators of four fail over while a third is down, neither signs until one of those hosts returns.

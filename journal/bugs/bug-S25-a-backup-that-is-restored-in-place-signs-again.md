@@ -1,4 +1,4 @@
-# S25: a backup that is restored in place signs again (open)
+# S25: a backup that is restored in place signs again
 
 **Found by** the second test of grants.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A copy is known by its directory's time of birth.
 
-**Why it is open.** It was found too late for an attempt.
+**Fix.** A copy is also known by the time of birth of its guard. Files that are overwritten in place keep that, and [remain open](../the-keys-own-word.md#what-is-left).
 
-**Test.** Its script, which is expected to fail.
+**Test.** `files_that_are_copied_back_…` in `crates/signing/tests/signer`.
+
+**Cost.** A disk whose guard was deleted counts as a copy.

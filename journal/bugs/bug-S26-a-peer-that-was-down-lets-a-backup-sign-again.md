@@ -1,4 +1,4 @@
-# S26: a peer that was down lets a backup sign again (open)
+# S26: a peer that was down lets a backup sign again
 
 **Found by** the second test of grants.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `is_outdated` makes a voter that was down withhold only its own old slot. That came with the fix of C103.
 
-**Why it is open.** It was found too late for an attempt.
+**Fix.** `is_outdated` is gone, and a copy inherits nothing. One from a clean stop keeps its slot only with voters that leave no quorum to a later process.
 
-**Test.** Its script, which is expected to fail.
+**Test.** `a_backup_does_not_sign_with_a_voter_that_was_down` in `crates/signing/tests/signer`.
+
+**Cost.** Among three, a copy on a new host needs both peers.

@@ -1,4 +1,4 @@
-# S27: a new host ignores a voter that withholds its slot (open)
+# S27: a new host ignores a voter that withholds its slot
 
 **Found by** the second test of grants.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Once a host has won, `leave_free` is content with an older grant.
 
-**Why it is open.** It was found too late for an attempt.
+**Fix.** A winner stores what its quorum withheld, and its voters add that to their grants.
 
-**Test.** Its script, which is expected to fail.
+**Test.** `a_host_that_has_won_never_signs_…` in `crates/signing/tests/signer`.
+
+**Cost.** None.

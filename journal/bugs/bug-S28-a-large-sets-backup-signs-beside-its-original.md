@@ -1,4 +1,4 @@
-# S28: a large set's backup signs beside its original (open)
+# S28: a large set's backup signs beside its original
 
 **Found by** the second test of grants.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A file from a clean stop never counts as a copy, so `Sampled` ignores the peers.
 
-**Why it is open.** It was found too late for an attempt.
+**Fix.** Every copy heeds its witnesses, as an empty directory does.
 
-**Test.** Its script, which is expected to fail.
+**Test.** `in_a_large_set_the_backup_of_a_stopped_node_…` in `crates/signing/tests/signer`.
+
+**Cost.** None if it is the latest.

@@ -1,4 +1,4 @@
-# S29: voters that are told their slot late give it twice (open)
+# S29: voters that are told their slot late give it twice
 
 **Found by** the second test of grants.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `taken::corrected` lowers an unknown slot to the first that is told.
 
-**Why it is open.** It was found too late for an attempt.
+**Fix.** An unknown slot becomes the highest that the voter has reached. A slot is cut back only if it is false for the asker too.
 
-**Test.** Its script, which is expected to fail.
+**Test.** `voters_that_are_asked_before_they_replay_…` in `crates/signing/tests/signer`.
+
+**Cost.** None.
