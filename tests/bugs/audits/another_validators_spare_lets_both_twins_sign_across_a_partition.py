@@ -16,6 +16,7 @@ With --control validator 1 has no spare.
 
 import asyncio
 import os
+import time
 
 from cluster import add_spare, conclude, sleep
 
@@ -30,7 +31,8 @@ async def trial(rig, has_trigger):
         assert (await spare.ask("/v1/status"))[1]["standby"]
     rig.cut_off([spares[0], hosts[1], hosts[3]])
     await sleep(8)
-    for _ in range(80):
+    end = time.monotonic() + 120
+    while time.monotonic() < end:
         slot = await rig.reach(rig.clock_slot() + 1)
         path = f"/v1/slots/{slot}/block?wait=dispersed&timeout_ms=1000"
         replies = await asyncio.gather(

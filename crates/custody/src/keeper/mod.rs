@@ -198,7 +198,7 @@ impl Keeper {
             }
             Report::Certified(certificate) => self.on_certificate(cx, certificate.clone()),
             // A late block has had a job since its header was accepted.
-            Report::Late(_) => {}
+            Report::Late(_) | Report::Slice(_) => {}
         }
     }
 
