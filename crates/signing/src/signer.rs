@@ -354,7 +354,7 @@ impl Signer {
         let turn = turn.or_else(|| coming_turns(members).next().filter(awaits_all));
         inquiry.review(cx, !self.witness.records.is_empty(), turn);
         start.review(inquiry, members);
-        grants.sampled.is_disk_stale = start.is_disk_stale() || cx.claimant.is_copy;
+        grants.weigh_witnesses(start.is_disk_stale() || cx.claimant.is_unproven, members);
         if inquiry.has_quorum() {
             grants.sampled.on_quorum(now);
         }
@@ -367,14 +367,20 @@ impl Signer {
         }
         if inquiry.has_answers()
             && !std::mem::replace(&mut self.has_held_grants, true)
-            && grants.follow_twin(cx.claimant.had_twin, members)
+            && grants.follow_twin(cx.claimant, members)
         {
             self.witness.on_replaceable(Time::ZERO);
         }
         self.witness.may_follow_twin = false;
         if inquiry.is_over() {
             self.is_spare = false;
-            cx.claimant.on_active();
+            // In a large set, only the disk's role makes the next process heed what witnesses withhold.
+            let slot = members.slot();
+            if !grants.is_sampled(slot, members)
+                || (!is_guessed(members) && grants.leave_free(slot, false, members))
+            {
+                cx.claimant.on_active();
+            }
             inquiry.start().into_iter().for_each(|start| self.witness.on_active(cx, start));
             cx.claimant.had_twin &=
                 inquiry.start().is_none() || !grants.leave_free(members.slot(), false, members);
@@ -417,7 +423,7 @@ impl Signer {
                 if release.past.released.0.first().is_some_and(|it| !cx.claimant.knows(it))
                     && release.is_signed_by(&cx.config.chain, &members.key())
                 {
-                    cx.claimant.learn(&release.past);
+                    cx.claimant.on_release(&release.past);
                     self.grants.update_voters(cx);
                 }
             }

@@ -5,11 +5,12 @@
 //! never shows that. A voter is *sole* if it has no twin, or that stands by or has stopped. A process votes if:
 //!
 //! - it is sole itself;
-//! - it has had the key, and most of its own voters answer it, and either one is sole or each has a process on this side;
+//! - it has had the key, and most of its own voters answer it, one of them sole. If each has a process on this side, any half will do;
 //! - all its voters answer, one of them sole, and so do theirs. The other side then has no sole validator.
 //!
 //! A refusal counts as an answer, or validators that all have spares would wait for each other after an outage. But
-//! that of a process which has yet to take over does not, or two spares could do so with each other's help.
+//! that of a process which has yet to take over does not, or two spares could do so with each other's help. One that
+//! has left the key to its spare is like those, until every voter answers it.
 
 use std::collections::BTreeMap;
 
@@ -110,17 +111,21 @@ impl Support {
             && !voters.are_sampled()
             && voters.peers().all(|it| live(it).is_some_and(|it| now - it.since >= REVOCATION))
             && sole().any(|it| it.rival < Some(Rival::Lease));
+        let are_all_here = voters.peers().all(|it| live(it).is_some());
         let excludes_spares = voters.are_sampled()
-            || voters.peers().all(|it| live(it).is_some())
+            || are_all_here
             || sole().any(|it| it.heard_at.is_some_and(|at| now - at < LEASE));
-        let has_had_key = matches!(role, Role::Active | Role::Sole);
+        let has_had_key =
+            matches!(role, Role::Active | Role::Sole) || (role == Role::Retired && are_all_here);
         let is_enough = |&since: &Time| {
             let are_all_heard = voters.peers().all(|it| self.has_heard(it, since));
             let supports = |peer| {
                 self.has_heard(peer, since) && (has_key || !live(peer).is_some_and(Word::deposes))
             };
-            (has_all && are_all_heard)
-                || (has_had_key && excludes_spares && voters.is_majority(supports))
+            // A twin needs more than half to take over.
+            let has_most = voters.is_majority(supports)
+                || (are_all_here && !voters.is_majority(|it| !supports(it)));
+            (has_all && are_all_heard) || (has_had_key && excludes_spares && has_most)
         };
         let mut times = Vec::from_iter(self.words.values().filter_map(|it| it.heard_at));
         times.sort_unstable();

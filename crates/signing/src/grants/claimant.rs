@@ -33,6 +33,8 @@ pub(crate) struct Claimant {
     pub unheard: u8,
     /// True if the disk is a copy. It inherits nothing, since the original may have gone on.
     pub is_copy: bool,
+    /// True if the disk is a copy, or has been used and has never had the key.
+    pub is_unproven: bool,
     /// The original's processes, if they had stopped before the copy was made.
     copied: Vec<ProcessId>,
     /// True if it has ever had an ancestor.
@@ -70,6 +72,7 @@ impl Claimant {
             ancestors: Vec::new(),
             unheard: 1,
             is_copy: false,
+            is_unproven: false,
             is_heir: false,
             needs_votes: false,
             twin: None,
@@ -102,12 +105,17 @@ impl Claimant {
         if self.is_copy {
             self.copied = self.ended_ancestors().filter(|_| file.is_final).collect();
             self.ancestors.clear();
+            self.learn(&Past {
+                taken: annex.map(|it| it.past.taken).unwrap_or_default(),
+                ..Past::default()
+            });
         } else if let Some(annex) = annex {
             self.role = if self.role == Role::New { annex.role } else { self.role };
             self.learn(&annex.past);
         } else {
             self.role = Role::Active;
         }
+        self.is_unproven = self.role == Role::New;
         let mut unheard = usize::from(file.unheard).min(self.ancestors.len());
         if self.ancestors.len() == MAX_ANCESTORS && unheard > 1 {
             unheard -= 1;
@@ -121,8 +129,22 @@ impl Claimant {
         self.ancestors.iter().filter(|it| it.1 == self.directory).map(|it| it.0)
     }
 
+    /// Takes a release. A copy's guard is exact about the original's processes.
+    pub fn on_release(&mut self, past: &Past) {
+        let is_own = past.released.0.first().is_some_and(|it| self.copied.contains(it));
+        self.learn(&Past {
+            taken: if is_own { self.past.taken } else { past.taken },
+            ..past.clone()
+        });
+    }
+
+    /// True if an earlier process of this very disk has had the key.
+    pub fn is_returning(&self) -> bool {
+        self.is_heir && !self.is_unproven
+    }
+
     /// Adds what another process of this key has known.
-    pub fn learn(&mut self, other: &Past) {
+    fn learn(&mut self, other: &Past) {
         let earlier = self.past.released.0.iter().filter(|it| !other.released.0.contains(it));
         let released = other.released.0.iter().chain(earlier).copied().take(MAX_RELEASED);
         self.past = Past {

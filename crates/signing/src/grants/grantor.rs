@@ -76,7 +76,7 @@ struct Asker {
     is_granted: bool,
     /// True once it has been sent its key's last release.
     has_release: bool,
-    /// True if it was the holder before this link.
+    /// True if it or an ancestor was the holder before this link.
     was_holder: bool,
     /// The nonces of the questions that wait for the disk, with their times.
     waiting: Vec<([u8; 16], Time)>,
@@ -135,7 +135,9 @@ impl Grantor {
             since: cx.now,
             is_granted: false,
             has_release: false,
-            was_holder: self.grants.get(&key).is_some_and(|it| it.holder == claim.holder),
+            was_holder: self.grants.get(&key).is_some_and(|it| {
+                it.holder == claim.holder || claim.ancestors.0.contains(&(it.holder.process, true))
+            }),
             waiting: Vec::new(),
         };
         let asker = self.askers.entry(peer).or_insert_with(new);
@@ -221,11 +223,12 @@ impl Grantor {
         let next = case.next(last);
         let rival = next.map_or(Rival::Lease, |it| taken::rival(&it.offer));
         let is_moved = last.is_some_and(|it| it.holder.socket != claim.holder.socket);
-        let needed = match next.is_some() && rival != Rival::None && is_moved {
+        let has_twins = claim.needs_votes || claim.had_twin || cx.claimant.has_twin();
+        let needed = match has_twins && next.is_some() && rival != Rival::None && is_moved {
             true => Authority::AsOf(*since),
             false if claim.needs_votes || claim.had_twin => Authority::AsOf(Time::ZERO),
             // A spare does not know to whom its twin has granted the key.
-            false if claim.role == Role::New && self.has_twin => Authority::InDoubt,
+            false if self.has_twin => Authority::InDoubt,
             false => Authority::Spare,
         };
         if self.authority < needed {

@@ -26,6 +26,7 @@ use swell_types::wire::signing::{Signing, Testimony};
 use swell_types::{Membership, PeerId, Slot, Time, quorum};
 
 use self::authority::{Authority, Support};
+use self::claimant::Claimant;
 use self::sampled::Sampled;
 use self::voters::Voters;
 use self::votes::{VOTE_NONCE, Votes};
@@ -162,14 +163,15 @@ impl Grants {
     }
 
     /// True if a process with another disk and socket has had the key since this disk's last process. One
-    /// validator's word is enough if that process `had_twin`.
-    pub fn follow_twin(&self, had_twin: bool, members: &Membership) -> bool {
+    /// validator's word is enough if that process had a twin. A new disk that follows a clean stop is only a new disk.
+    pub fn follow_twin(&self, claimant: &Claimant, members: &Membership) -> bool {
+        let harmless = if claimant.is_returning() { Rival::Replaced } else { Rival::Stopped };
         let contested = || self.held.iter().filter(|(_, it)| it.is_contested);
         let elsewhere = contested().filter(|(_, it)| {
-            taken::rival(&it.offer) != Rival::Replaced
+            taken::rival(&it.offer) > harmless
                 && taken::covers(taken::of(&it.offer, true), members.slot(), true, members)
         });
-        (had_twin && contested().next().is_some())
+        (claimant.had_twin && contested().next().is_some())
             || quorum::Weight::of(members.current_epoch(), elsewhere.map(|it| *it.0))
                 .includes_honest()
     }
@@ -193,7 +195,11 @@ impl Grants {
             Some(voters) if self.needs_voters && role != Role::Sole => {
                 self.support.authority(now, role, has_key(), voters)
             }
-            _ if role == Role::Spare || (role == Role::New && !has_asked) => Authority::Spare,
+            _ if matches!(role, Role::Spare | Role::Retired)
+                || (role == Role::New && !has_asked) =>
+            {
+                Authority::Spare
+            }
             _ if self.needs_voters && role != Role::Sole => Authority::InDoubt,
             _ if self.support.is_contested() && !has_key() => Authority::Spare,
             _ => Authority::Full,
@@ -287,6 +293,9 @@ impl Grants {
         let Terms::Granted { offer, is_renewal, .. } = terms else { return };
         let rival = taken::rival(&offer);
         let is_vacant = match cx.claimant.role {
+            Role::New if cx.claimant.is_unproven && self.is_sampled(members.slot(), members) => {
+                false
+            }
             Role::New => rival <= Rival::Stopped && !self.support.is_contested(),
             _ => rival == Rival::Stopped,
         };
@@ -311,6 +320,11 @@ impl Grants {
         {
             self.held.retain(|_, it| now < it.lease_end);
         }
+    }
+
+    /// Decides whether a large set's witnesses are believed about earlier holders.
+    pub fn weigh_witnesses(&mut self, is_disk_stale: bool, members: &Membership) {
+        self.sampled.weigh(is_disk_stale, self.held.keys().copied(), members);
     }
 
     /// Takes in a change of the sets, or of what the claimant knows of twins and earlier holders.

@@ -16,8 +16,8 @@ use crate::slots::is_false;
 pub(crate) struct Sampled {
     /// True while this node's contacts show it no quorum.
     pub is_partitioned: bool,
-    /// True if a witness has shown that the disk is old or emptied. Nobody's word alone can hold up any other disk.
-    pub is_disk_stale: bool,
+    /// True if the disk is known to be old or new, or if many witnesses name another holder. No liar can hold up any other.
+    is_heeded: bool,
     has_evidence: bool,
     lease_end: Option<Time>,
     /// What witnesses have said of earlier holders.
@@ -65,6 +65,23 @@ impl Sampled {
         self.revocation.take_if(|_| !self.said.values().any(|it| matches!(it, Terms::Held { .. })));
     }
 
+    /// Many witnesses are those with over a third of the stake that has answered, which includes the `granters`.
+    pub fn weigh(
+        &mut self,
+        is_disk_stale: bool,
+        granters: impl Iterator<Item = PeerId>,
+        members: &Membership,
+    ) {
+        let stake = |peer| u128::from(members.current_epoch().stake(peer));
+        let contests = |peer: &PeerId| match self.said.get(peer) {
+            Some(Terms::Granted { offer, .. }) => offer.predecessor.is_some(),
+            terms => terms.is_some(),
+        };
+        let against: u128 = self.said.keys().copied().filter(contests).map(stake).sum();
+        self.is_heeded = is_disk_stale
+            || (against > 0 && 2 * against > granters.filter(|it| !contests(it)).map(stake).sum());
+    }
+
     /// `has_evidence` is false after a pause, when the contacts show only what was before it.
     pub fn review(&mut self, now: Time, members: &Membership, has_evidence: bool) {
         self.has_evidence = has_evidence;
@@ -93,11 +110,11 @@ impl Sampled {
     }
 
     pub fn is_revoking(&self, now: Time) -> bool {
-        self.is_disk_stale && self.revocation.is_some_and(|(at, _)| now - at < REVOCATION)
+        self.is_heeded && self.revocation.is_some_and(|(at, _)| now - at < REVOCATION)
     }
 
     pub fn taken(&self) -> Taken {
-        let said = self.said.values().filter(|_| self.is_disk_stale).map(|terms| match terms {
+        let said = self.said.values().filter(|_| self.is_heeded).map(|terms| match terms {
             Terms::Granted { offer, .. } => {
                 taken::map(taken::of(offer, true), |it| it.min(self.first_in.unwrap_or(0)))
             }

@@ -45,13 +45,15 @@ pub(crate) fn present(members: &Membership) -> Slot {
 /// The slots up to the `last` that was signed, unless that is false. A block for a later height leaves the rounds before it free.
 pub(crate) fn signed(last: Option<Slot>, members: &Membership) -> Taken {
     let present = present(members);
-    let is_early = last.is_some_and(|last| {
-        last > present && (could_sign(present, last, members) || is_false(last, present, members))
-    });
-    match is_early {
-        true => Taken { early_in: Some(present), ..Taken::default() },
-        false => Taken { until: last, ..Taken::default() },
-    }
+    let early_in = match last.filter(|&last| last > present) {
+        Some(last) if could_sign(present, last, members) => {
+            members.calendar().before(last, members.leeway() - 1)
+        }
+        Some(last) if is_false(last, present, members) => present,
+        _ => return Taken { until: last, ..Taken::default() },
+    };
+    let is_near = |&it: &Slot| members.calendar().height(it) == members.calendar().height(present);
+    Taken { until: last.filter(is_near).or(Some(present)), early_in: Some(early_in), lost_in: None }
 }
 
 /// Puts the `current` slot in the place of false ones, which would keep the key from signing for good.

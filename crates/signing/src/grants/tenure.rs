@@ -118,7 +118,8 @@ impl Case<'_> {
         };
         let mut offer = last.offer;
         self.pasts().for_each(|past| taken::settle(&mut offer, past, members));
-        let is_inherited = is_heir && (has_ended || !members.follows_clock());
+        let is_inherited =
+            (is_heir && (has_ended || !members.follows_clock())) || (is_copied && known.is_some());
         let signed = (is_inherited || lease == Lease::Unused).then(Taken::default);
         if let Some(signed) = signed.or(known.map(|it| it.taken)) {
             let (taken, rival) = (taken::union(offer.taken, signed), offer.rival.max(rival));

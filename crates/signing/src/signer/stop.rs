@@ -78,6 +78,8 @@ impl Signer {
         };
         if rank == Rank::Standby {
             self.claimant.role = Role::New;
+        } else if self.grants.support.yielded_at(now).is_some() {
+            self.claimant.role = Role::Retired;
         }
         let sent = Moment { process: self.process, nanos: now.as_nanos() };
         for (&peer, &echo) in &self.contact.relayed {

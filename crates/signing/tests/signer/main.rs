@@ -8,6 +8,7 @@ mod limits;
 mod model;
 mod moves;
 mod places;
+mod returns;
 mod searches;
 mod spares;
 mod starts;

@@ -88,7 +88,7 @@ fn a_voter_that_has_missed_a_move_withholds_nothing() {
 }
 
 /// Node 0 has been signing in the told slot 10, among 300.
-fn large() -> Net {
+pub fn large() -> Net {
     let mut net = Net { reachable: |_| true, ..Net::with(300, 300, false) };
     net.begin(10);
     net.link(0, 1..300);

@@ -34,7 +34,7 @@ fn a_validator_with_a_spare_does_not_vote_on_both_sides_of_a_partition() {
 }
 
 /// So many validators each meet a spare.
-fn spares_of(net: &mut Net, count: usize) -> Vec<Node> {
+pub fn spares_of(net: &mut Net, count: usize) -> Vec<Node> {
     let meet = |index| {
         let mut spare = net.process(index);
         twins::introduce(&mut net.nodes[index], &mut spare, net.now);
@@ -120,7 +120,7 @@ fn two_spares_do_not_take_over_in_a_partition_in_which_they_restart() {
 }
 
 /// Four validators that are all linked.
-fn mesh() -> Net {
+pub fn mesh() -> Net {
     let mut net = Net::new(4);
     (0..3).for_each(|index| net.link(index, index + 1..4));
     net.run(10.0);
@@ -128,7 +128,7 @@ fn mesh() -> Net {
 }
 
 /// Links the first so many validators, and says whether node 0 signs after that time.
-fn signs_among(net: &mut Net, count: usize, seconds: f64) -> bool {
+pub fn signs_among(net: &mut Net, count: usize, seconds: f64) -> bool {
     (0..count).for_each(|index| net.link(index, index + 1..count));
     net.run(seconds);
     net.begin(net.slot + 10);

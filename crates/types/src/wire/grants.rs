@@ -71,6 +71,8 @@ wire_enum! {
         2 => Active,
         /// It has had the key, and its spare has stopped.
         3 => Sole,
+        /// It has left the key to its spare.
+        4 => Retired,
     }
 }
 
