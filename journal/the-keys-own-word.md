@@ -33,7 +33,7 @@ This removed `DOUBT_PATIENCE` and `is_outdated`, and a file from a clean stop no
 - **Each voter takes its grant back as it stops.** It was built. A proposer then stopped as soon as half of its peers had, which P31 forbids. Now only the last voter gets the key, as a release.
 - **Giving each twin half of its validator's vote.** By reasoning it is safe with no further rule. But the halves can never be joined again, so validators that fail over one after another halt.
 - **A new disk that never votes before it has its own key.** A spare and a wiped peer then waited for each other. It now refuses only until it has asked, or while a voter says that its key is held.
-- **Making the crate smaller.** It grew by about 700 lines. The signs of sockets and files stay: to its voters, a crash looks just like a cut that is followed by a restored backup. The chain must go on in the first, and must not get the slot in the second.
+- **Making the crate smaller.** It grew by about 800 lines. The signs of sockets and files stay: to its voters, a crash looks just like a cut that is followed by a restored backup. The chain must go on in the first, and must not get the slot in the second.
 
 Public seats for large sets were not built. Both twins would need them, so every proposer would dial 64 voters under its upload cap.
 

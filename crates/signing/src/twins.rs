@@ -122,7 +122,7 @@ pub(crate) fn react(own: Moment, rank: Rank, since: Time, twin: &Presence) -> Re
     match twin.rank {
         Rank::Standby => Reaction::Ignore,
         _ if !wins => Reaction::Yield(sent_at + LEASE),
-        Rank::Starting => Reaction::Reply,
+        Rank::Starting | Rank::Returning => Reaction::Reply,
         Rank::Active => Reaction::Inquire,
     }
 }

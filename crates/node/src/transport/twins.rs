@@ -210,7 +210,7 @@ impl Transport {
                         self.demote(now, handle, peer, Role::Spare);
                     }
                     Rank::Standby => self.twins.set_role(handle, Role::Spare),
-                    Rank::Starting | Rank::Active => {}
+                    Rank::Starting | Rank::Returning | Rank::Active => {}
                 }
             }
         }

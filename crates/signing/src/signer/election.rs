@@ -39,9 +39,11 @@ impl Signer {
         }
         self.wake(now, members);
         let sent = Moment { process: self.process, nanos: now.as_nanos() };
+        let has_had_key = self.has_held_grants || self.claimant.is_returning();
         let rank = match self.state {
             State::Standby { .. } => Rank::Standby,
             _ if self.has_evidence(now) && self.has_held_grants => Rank::Active,
+            _ if has_had_key && self.claimant.role != Role::Spare => Rank::Returning,
             _ => Rank::Starting,
         };
         let twin = twin.map(|beacon| &beacon.presence);

@@ -150,3 +150,26 @@ fn a_new_host_takes_over_beside_a_silent_spare_if_every_validator_is_up() {
         "the old host and the spare may have the fourth"
     );
 }
+
+/// Spares cannot dial each other, so they must not all win after an outage.
+#[test]
+fn a_disk_that_has_had_the_key_wins_against_a_spare_that_has_yet_to_take_over() {
+    let mut net = running();
+    for _ in 0..16 {
+        net.restart(0);
+        let mut spare = net.process(0);
+        twins::introduce(&mut net.nodes[0], &mut spare, net.now);
+        assert!(spare.signer.is_standby(net.now));
+    }
+}
+
+#[test]
+#[should_panic(expected = "their spares may have taken over")]
+fn known_issue_old_hosts_that_all_return_apart_from_their_spares_do_not_sign() {
+    let mut net = mesh();
+    spares_of(&mut net, 4);
+    net.run(2.0);
+    (0..4).for_each(|index| net.stop(index));
+    (0..4).for_each(|index| net.restart(index));
+    assert!(!signs_among(&mut net, 4, 30.0), "their spares may have taken over");
+}

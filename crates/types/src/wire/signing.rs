@@ -159,6 +159,8 @@ wire_enum! {
         0 => Standby,
         /// The process waits for its peers' evidence.
         1 => Starting,
+        /// It waits likewise, and its disk was the last to have the key, as far as it knows.
+        3 => Returning,
         /// The process may sign.
         2 => Active,
     }

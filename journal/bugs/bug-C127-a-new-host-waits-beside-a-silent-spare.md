@@ -1,0 +1,13 @@
+# C127: a new host waits beside a validator whose spare has crashed (open)
+
+**Found by** the test of [releases](../the-keys-own-word.md).
+
+**How it showed.** Neither key signed again, in a set of three, or among four with one down. The fixes of S18 and S30 caused this.
+
+**Cause.** The validator could not rule out its spare without the new host's word, which does not count until that has its key.
+
+**Fix.** Half of the voters are enough if all answer, which mends sets of three. Among four it is open: the old host and the spare may be signing with the absent validator. The wait ends when any of those three returns.
+
+**Test.** `a_new_host_takes_over_beside_a_silent_spare_…` in `crates/signing/tests/signer/returns.rs`.
+
+**Cost.** None.
