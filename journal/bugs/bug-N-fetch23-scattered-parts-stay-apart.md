@@ -19,3 +19,5 @@ and 3 pairs of 440 passed 2 s, where 1 did. The worst took 2.13 s, and 2.02 befo
 
 **What is left.** A false claim counts as having been on offer. So once a fetch has failed on a claim of the whole block, no part that turns up later starts one in this way (scripted). Test: `known_issue_n_fetch23_…`.
 Counting only the starts of overdue fetches mended that test, and was left out: a liar need only claim later.
+
+**Mended since.** A fetch starts short if more is on offer than the node has ever checked, so claims leave no mark. Test: `a_false_claim_does_not_keep_…`. A part that is claimed and never sent is now tried every 2 s while a client waits.

@@ -20,3 +20,6 @@ That is one question for each root and validator at most, so silent peers and ne
 
 **What is left.** The limit now grows with the uplink, and is still open. It is lower while live blocks flow, when the second budget is 1% of the uplink, and hardly raised while the node's upload is capped; neither was measured.
 A question about many roots at once would lift it, and needs a new message. Test: `known_issue_n_fetch6_…`, with 80 blocks.
+
+**Since then.** The second budget charged each question as if it carried a header, though one for an old block names only a root. It now counts their bytes, and all 80 come in time.
+The limit that remains is that of [N-seek2](bug-N-seek2-hopeless-roots-take-every-question.md).

@@ -27,3 +27,5 @@ Each figure is one draw, and depends on the wave in which the holder is asked.
 **Tried.** Asking first for the roots that have had the fewest waves. A root that had long been sought for custody then waited for all the others.
 
 **Later.** The test of 150 roots passed only by lot: a holder in the last wave was asked after 12.2 to 12.7 s. Overdue lookups now have 60% of the overhead, and not half. That wave then comes after 10.7 to 11.2 s.
+
+**Later still.** With questions [charged by their bytes](bug-N-fetch6-false-claims-fill-a-lookup.md), 250 roots among 250 are in time. The known issue's test now has 750.

@@ -19,7 +19,7 @@ use crate::label::Label;
 use crate::peers::Peers;
 use crate::signal::Seek;
 use crate::timing::OVERDUE;
-use crate::wire::Message;
+use crate::wire::{FRAMING_BYTES, Message};
 use crate::{Dropped, IndexSet, Membership, PeerId, Time};
 
 /// A lookup that is short of holders asks more peers this often: once round the world.
@@ -39,12 +39,11 @@ const LONGEST_WAIT: [Duration; 2] = [Duration::from_secs(60), Duration::from_sec
 const LINGER: Duration = Duration::from_secs(6);
 /// A peer that keeps gaining tells each of 64 watchers within this long.
 const GROWING: Duration = Duration::from_secs(1);
-/// The questions each second for whole blocks, and for custody. Each costs about so many bytes.
+/// The questions each second for whole blocks, and for custody.
 const URGENT_QUESTIONS_PER_S: f64 = 200.0;
 const CUSTODY_QUESTIONS_PER_S: f64 = 100.0;
 /// Blobs have a budget of their own, since a proposer can sign hundreds and send none.
 const BLOB_QUESTIONS_PER_S: f64 = 100.0;
-const QUESTION_BYTES: f64 = 250.0;
 /// Where those for whole blocks are too few, lookups half way to overdue may have this share of upkeep, to ask
 /// the links that they never have. That is one question for each root and validator at most.
 const OVERDUE_SHARE: f64 = 0.6;
@@ -279,6 +278,7 @@ pub(crate) struct Holders {
     roomy: [VecDeque<(Root, Time)>; 2],
     urgent_budget: Bucket,
     custody_budget: Bucket,
+    /// This one counts wire bytes, and the others count questions.
     overdue_budget: Bucket,
     blob_budget: Bucket,
 }
@@ -292,7 +292,7 @@ impl Holders {
             urgent_budget: Bucket::new(URGENT_QUESTIONS_PER_S, burst),
             custody_budget: Bucket::new(CUSTODY_QUESTIONS_PER_S, burst),
             blob_budget: Bucket::new(BLOB_QUESTIONS_PER_S, burst),
-            overdue_budget: Bucket::new(URGENT_QUESTIONS_PER_S, WAVE_GAP),
+            overdue_budget: Bucket::new(1.0, WAVE_GAP),
         }
     }
 
@@ -305,7 +305,7 @@ impl Holders {
 
     /// Takes in the bytes a second that this node may now spend on all that no block pays for.
     pub fn set_upkeep_rate(&mut self, now: Time, rate: f64) {
-        self.overdue_budget.correct_rate(now, OVERDUE_SHARE * rate / QUESTION_BYTES);
+        self.overdue_budget.correct_rate(now, OVERDUE_SHARE * rate);
     }
 
     pub fn get(&self, root: Root) -> Option<&HolderLookup> {
@@ -354,13 +354,13 @@ impl Holders {
         unasked.retain(|peer| !is_spent || !lookup.turns.contains_key(peer));
         lookup.is_exhausted |= lookup.waves + lookup.put_off >= MAX_FIRST_WAVES
             || (lookup.waves > 0 && unasked.iter().all(|p| lookup.turns.contains_key(p)));
-        let ask = |&peer: &PeerId| {
-            peers.links.try_ask(cx, peer, watch(label, &peers.members), seek.is_urgent)
-        };
+        let question = watch(label, &peers.members);
+        let price = if is_spent { question.encoded_len() + FRAMING_BYTES } else { 1 };
+        let ask = |&peer: &PeerId| peers.links.try_ask(cx, peer, question.clone(), seek.is_urgent);
         let is_brief = (is_backlog || !label.is_block()) && lookup.waves == 0;
         let most = if is_brief { BACKLOG_PEERS } else { first_wave << lookup.waves.min(2) };
         let asked = Vec::from_iter(unasked.iter().copied().filter(ask).take(most));
-        budget.spend(now, asked.len());
+        budget.spend(now, price * asked.len());
         // A peer that was asked as a lead has had the first wave.
         let is_wave = !asked.is_empty() || (lookup.waves == 0 && !lookup.asked.is_empty());
         lookup.waves += u32::from(is_wave);

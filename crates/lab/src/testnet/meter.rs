@@ -22,7 +22,7 @@ use super::clock::Agreement;
 use super::harness::{Harness, locked};
 use super::node::{Node, Running};
 use super::process::CpuTimes;
-use super::window::{Counts, Window, own_bytes, read_meters, window_end};
+use super::window::{Counts, Window, counted_bytes, egress_at, own_bytes, read_meters, window_end};
 use crate::history::Event;
 
 /// Short enough to see the burst in which every node rebuilds at once, and long enough for the
@@ -49,17 +49,18 @@ impl Harness {
     /// The meters now. Those of the proposer stop at the end of the block's window.
     fn counts(&self, block: usize) -> Result<Counts> {
         let proposer = self.setup.plan.blocks[block].proposer;
-        let mut traffic = self.traffic()?;
         // The present is read first. If there is no reading even after that, nothing later is in it.
         let present = read_meters(&self.board, proposer);
+        let mut traffic = self.traffic()?;
         let reading = self.board.reading(block).unwrap_or(present);
         // The kernel's links count nothing on the board.
-        if self.fabric.is_none() {
-            traffic[proposer].0 = reading.egress_bytes;
-        }
+        traffic[proposer].0 = match self.fabric {
+            Some(_) => egress_at(reading, (present, traffic[proposer].0)),
+            None => reading.egress_bytes,
+        };
         Ok(Counts {
             traffic,
-            proposer_bytes: reading.egress_bytes.wrapping_add(reading.counted_beyond_egress),
+            proposer_bytes: counted_bytes(reading),
             rootless_bytes: reading.rootless_bytes,
         })
     }

@@ -42,6 +42,17 @@ pub fn read_meters(board: &Board, validator: usize) -> Reading {
     }
 }
 
+/// All that a validator says that it has sent.
+pub fn counted_bytes(reading: Reading) -> u64 {
+    reading.egress_bytes.wrapping_add(reading.counted_beyond_egress)
+}
+
+/// The kernel's count of a link's egress at the time of an earlier `reading`. The kernel can be asked only for the
+/// `present`, so what the node has counted since is taken off. Bytes that the node has not counted all remain.
+pub fn egress_at(reading: Reading, (present, kernel_bytes): (Reading, u64)) -> u64 {
+    kernel_bytes.saturating_sub(counted_bytes(present).saturating_sub(counted_bytes(reading)))
+}
+
 /// What a proposer says that it has sent for one of its blocks, with the items that went ahead.
 pub fn own_bytes(status: &Status, slot: Slot, root: Root) -> Option<u64> {
     let own = status.blocks.iter().find(|it| (it.slot, it.root) == (Some(slot), root))?;
@@ -52,4 +63,21 @@ pub fn own_bytes(status: &Status, slot: Slot, root: Root) -> Option<u64> {
 /// When a block's window ends.
 pub fn window_end(block: &Block) -> Duration {
     block.at + Duration::from_secs_f64(TRAFFIC_WINDOW_S)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_look_at_the_kernel_counts_nothing_from_after_the_window_and_hides_nothing() {
+        let counted = |counted_beyond_egress| Reading {
+            egress_bytes: 0,
+            counted_beyond_egress,
+            rootless_bytes: 0,
+            own_bytes: None,
+        };
+        assert_eq!(egress_at(counted(1000), (counted(2500), 2500)), 1000);
+        assert_eq!(egress_at(counted(1000), (counted(2500), 2800)), 1300);
+    }
 }

@@ -3,6 +3,7 @@
 mod attack_search;
 mod attackers;
 mod attacks;
+mod backlogs;
 mod busy_links;
 mod certificates;
 mod chain;

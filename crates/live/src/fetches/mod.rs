@@ -32,8 +32,8 @@ const MISSED_AFTER: Duration = Duration::from_secs(2);
 struct Attempts {
     count: u32,
     last_at: Time,
-    /// The most chunks that were on offer when one began.
-    offered: u32,
+    /// The most chunks that this node has had at once. Claims do not count, since they may be false.
+    most_checked: u32,
 }
 
 struct Order {
@@ -184,6 +184,7 @@ impl Fetches {
             let (mut chunks, is_held_up) = state(root);
             chunks.add_all(env.stock.chunks(root));
             let checked = chunks.len();
+            order.attempts.most_checked = order.attempts.most_checked.max(checked);
             env.holders.get(root).into_iter().for_each(|lookup| chunks.add_all(lookup.offered()));
             let is_queued = order.is_queued || is_held_up;
             let progress = Progress { checked, offered: chunks.len(), is_queued };

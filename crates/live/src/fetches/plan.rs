@@ -134,7 +134,6 @@ impl Fetches {
         let attempts = &mut order.attempts;
         attempts.count += 1;
         attempts.last_at = cx.now;
-        attempts.offered = attempts.offered.max(offered(root, env));
         debug!(?root, is_whole = goal == Goal::Block, attempts.count, "a fetch starts");
         cx.raise(Signal::Fetch(root, goal));
         self.wake();
@@ -173,7 +172,15 @@ impl Order {
         // If it waited until its links have all, the block would cross two slow links one after the other.
         let is_growing = env.holders.get(root).is_some_and(|lookup| lookup.is_growing(cx.now));
         // If all seek it and its parts lie far apart, nobody's links have enough until all take what there is.
-        is_growing || (is_shared && offered(root, env) > self.attempts.offered)
+        is_growing || (is_shared && self.is_more_on_offer(env))
+    }
+
+    /// True if the stored chunks and the links' claims come to more than this node has ever had.
+    fn is_more_on_offer(&self, env: &Env) -> bool {
+        let stored = env.stock.chunks(self.root());
+        let new =
+            env.holders.get(self.root()).map_or(0, |it| it.offered().difference(stored).len());
+        new > self.attempts.most_checked.saturating_sub(stored.len())
     }
 
     /// True if most contacts look for the root too, in a network that has strangers. Liars can be most of the
@@ -213,9 +220,4 @@ fn keep_parts(cx: &mut Cx, root: Root, env: &Env) {
             cx.raise(Signal::Keep(peer, PART_LINGER));
         }
     }
-}
-
-/// How many chunks links claim that are not stored here.
-fn offered(root: Root, env: &Env) -> u32 {
-    env.holders.get(root).map_or(0, |it| it.offered().difference(env.stock.chunks(root)).len())
 }

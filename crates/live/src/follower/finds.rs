@@ -2,7 +2,8 @@
 //!
 //! An upstream feeds only a few blocks at a time, and live ones need most of those places. So old blocks
 //! are asked for as earlier ones finish: clients' and relays' first, and then those for repair. Among equals, the root
-//! that was asked for longest ago goes first, so that roots which nobody has cannot hold up the others.
+//! that was asked for longest ago goes first, so that roots which nobody has cannot hold up the others. But a question can
+//! be lost, and so can the block that it began. So a few questions are *recalls*, by which a root regains its place.
 //!
 //! Each upstream has its own places and its own record of questions. So a liar that fills its places holds up no other.
 
@@ -51,14 +52,24 @@ impl Finds {
 
 /// The questions for roots that one upstream has been sent.
 pub(super) struct Questions {
-    /// When each ordered root was last asked for, and how often it has been.
+    /// When each ordered root was last asked for, and how often it has been since it was last on offer.
     asked: BTreeMap<Root, (Time, u32)>,
+    recalled_at: Time,
     budget: Bucket,
 }
 
 impl Questions {
     pub fn new() -> Self {
-        Self { asked: BTreeMap::new(), budget: Bucket::new(ROOTS_PER_S, ANSWER_TIME) }
+        let budget = Bucket::new(ROOTS_PER_S, ANSWER_TIME);
+        Self { asked: BTreeMap::new(), recalled_at: Time::ZERO, budget }
+    }
+
+    /// True if a root that has been asked for may regain its place. Its wait doubles with each question in vain.
+    fn may_recall(&self, now: Time, root: Root) -> bool {
+        let has_rested = |&(at, count): &(Time, u32)| {
+            now - at >= ANSWER_TIME.saturating_mul(2_u32.saturating_pow(count))
+        };
+        now - self.recalled_at >= ANSWER_TIME && self.asked.get(&root).is_some_and(has_rested)
     }
 
     /// True if this block needs no question now. One that gains slowly does, since a liar may be dripping it.
@@ -91,10 +102,35 @@ impl Follower {
         for upstream in &mut self.upstreams[..self.named_count] {
             upstream.questions.asked.retain(|root, _| lacking.contains_key(root));
             if upstream.answers() {
+                restore_order(now, upstream, &lacking, &self.arrivals);
                 let due_at = find_at(now, upstream, &lacking, &self.arrivals);
                 self.finds.due_at = self.finds.due_at.min(due_at);
             }
         }
+    }
+}
+
+/// Moves back the late old blocks that have yet to begin, if a more urgent one waits behind them at this upstream.
+fn restore_order(
+    now: Time,
+    upstream: &mut Upstream,
+    lacking: &BTreeMap<Root, &Fetch>,
+    arrivals: &[Arrival],
+) {
+    let waits = |root: &Root| {
+        let arrival = arrivals.iter().find(|it| it.id.root == *root && now - it.began_at > LATE);
+        arrival.is_some_and(|it| it.reason == Reason::Ordered && it.held.count() == 0)
+    };
+    let waiting = upstream.asked().filter(waits);
+    let mut line = Vec::from_iter(waiting.filter_map(|it| Some((lacking.get(&it)?.priority, it))));
+    let mut rest = line.clone().into_iter();
+    line.sort_by_key(|&(priority, _)| priority);
+    let in_order = line.iter().take_while(|&&it| rest.any(|other| other == it)).count();
+    // Only an upstream that is sending has a queue.
+    let is_busy = now - upstream.served_at() < STALLED;
+    if is_busy && upstream.questions.budget.free_at() <= now && in_order < line.len() {
+        upstream.questions.budget.spend(now, line.len() - in_order);
+        line[in_order..].iter().for_each(|&(_, root)| upstream.put_last(root));
     }
 }
 
@@ -120,6 +156,14 @@ fn find_at(
         (fetch.priority == Priority::Repair, asked_at, fetch.priority, slot, root)
     }));
     due.sort_unstable();
+    let waiting = due.iter().enumerate().filter(|&(_, &(is_repair, asked_at, .., root))| {
+        !is_repair
+            && arrival(root).is_none()
+            && (asked_at.is_none() || questions.may_recall(now, root))
+    });
+    let first = waiting.min_by_key(|&(_, &(_, _, priority, slot, _))| (priority, slot));
+    let recall = first.and_then(|(at, &(_, asked_at, .., root))| asked_at.and(Some((at, root))));
+    recall.into_iter().for_each(|(at, _)| due[..=at].rotate_right(1));
 
     let open = questions.asked.iter().filter(|(_, (at, _))| now - *at < ANSWER_TIME);
     let open = open.filter(|&(&root, _)| arrival(root).is_none()).count();
@@ -143,7 +187,7 @@ fn find_at(
         false => MAX_REPAIRS.saturating_sub(old + open).max(usize::from(old == 0 && room == 0)),
     };
     for (is_repair, .., root) in due {
-        let Questions { asked, budget } = &mut upstream.questions;
+        let Questions { asked, recalled_at, budget } = &mut upstream.questions;
         if budget.free_at() > now {
             return budget.free_at().max(now + PASS_GAP);
         }
@@ -155,7 +199,11 @@ fn find_at(
         }
         budget.spend(now, 1);
         let asked = asked.entry(root).or_insert((now, 0));
-        *asked = (now, asked.1.saturating_add(1));
+        let is_offered = !is_repair && arrival(root).is_some();
+        *asked = (now, if is_offered { 1 } else { asked.1.saturating_add(1) });
+        if recall.is_some_and(|(_, recalled)| recalled == root) {
+            *recalled_at = now;
+        }
         upstream.send(Message::WatchRoot(root));
     }
     Time::NEVER

@@ -290,11 +290,18 @@ impl Upstream {
     }
 
     pub fn stop(&mut self, root: Root) {
-        let asks = self.connection.as_mut().map(|it| &mut it.asks);
-        if let Some(ask) = asks.and_then(|asks| asks.extract_if(.., |it| it.id.root == root).next())
-        {
-            self.send(Message::Stop(ask.id));
-        }
+        self.withdraw(root);
+    }
+
+    /// Puts a block behind all others, since an upstream sends them in the order of asking.
+    pub fn put_last(&mut self, root: Root) {
+        self.withdraw(root).into_iter().for_each(|ask| self.ask(ask));
+    }
+
+    fn withdraw(&mut self, root: Root) -> Option<Ask> {
+        let ask = self.connection.as_mut()?.asks.extract_if(.., |it| it.id.root == root).next()?;
+        self.send(Message::Stop(ask.id));
+        Some(ask)
     }
 
     /// Keeps a header until the chain has said more of its slot. Repair finds any that makes way.

@@ -272,6 +272,15 @@ impl Contacts {
         claim.filter(|&rate| rate > 0.0)
     }
 
+    /// True if this node tells its contacts that it is [behind](Load::is_behind).
+    pub fn is_behind(&self) -> bool {
+        Load { backlog_ms: self.backlog_ms, ..Load::default() }.is_behind()
+    }
+
+    pub fn claims_to_be_behind(&self, peer: PeerId) -> bool {
+        self.loads.get(&peer).is_some_and(Load::is_behind)
+    }
+
     /// True if a contact says that live blocks are queued for it.
     pub fn claims_backlog(&self, peer: PeerId) -> bool {
         self.loads.get(&peer).is_some_and(|load| load.backlog_ms > 0)

@@ -156,8 +156,9 @@ impl Overlays {
     }
 
     /// Takes this node's backlog, for its next reports.
-    pub fn set_backlog(&mut self, backlog: Duration) {
+    pub fn set_backlog(&mut self, backlog: Duration, is_behind: bool) {
         let backlog_ms = u16::try_from(backlog.as_millis()).unwrap_or(u16::MAX);
+        let backlog_ms = backlog_ms & !1 | u16::from(is_behind);
         self.overlays.iter_mut().for_each(|overlay| overlay.contacts.backlog_ms = backlog_ms);
     }
 

@@ -135,6 +135,7 @@ impl Subscribers {
             || differs(load.downlink_kb_per_s, old.downlink_kb_per_s, DOWNLINK_STEP)
             || differs(load.lane_kb_per_s, old.lane_kb_per_s, LANE_STEP)
             || load.backlog_ms.abs_diff(old.backlog_ms) > BACKLOG_STEP_MS
+            || load.is_behind() != old.is_behind()
             || (load.backlog_ms == 0 && old.backlog_ms > 0)
         {
             self.reported = load;

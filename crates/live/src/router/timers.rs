@@ -184,7 +184,10 @@ impl Live {
             members.is_active(epoch).then_some(if sheds { turn } else { turn.min(Turn::Near) })
         };
         self.transfers.review_presence(now, env!(self));
-        self.overlays.set_backlog(self.transfers.backlog(env!(self)));
+        self.overlays.set_backlog(
+            self.transfers.backlog(env!(self)),
+            self.transfers.is_behind(now, env!(self)),
+        );
         self.overlays.review_overload(now, members.current_epoch(), &self.peers.for_overlay());
         self.overlays.tend(&mut self.cx, turn, self.transfers.takers(), &self.peers.for_overlay());
         self.evidence.tend(&mut self.cx, &self.peers);

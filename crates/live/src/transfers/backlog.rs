@@ -15,6 +15,7 @@ use super::scheduler::Tier;
 use super::transfer::Transfer;
 use super::{Env, Transfers};
 use crate::Time;
+use crate::timing::OVERDUE;
 
 /// A block that comes within this long, or within its slot, has met no backlog.
 const USUAL_DELAY: Duration = Duration::from_millis(500);
@@ -116,6 +117,14 @@ impl Transfers {
         }
         let needs = Duration::from_secs_f64(WIRE_COST * bytes as f64 / rate.max(1.0));
         if oldest > usual_delay(env) { needs.min(OWN_GROWTH * oldest) } else { Duration::ZERO }
+    }
+
+    /// True if clients wait for old or late blocks while live ones load the link. Peers then send this node no margins.
+    pub fn is_behind(&self, now: Time, env: &Env) -> bool {
+        let live = || self.memory.iter().filter(|it| it.is_live() && it.has_quota());
+        let late = OVERDUE.max(2 * env.peers.members.slot_duration());
+        let has_old = self.in_line().next().is_some();
+        live().any(|it| has_old || (it.fetcher().is_some() && it.age(now) > late))
     }
 
     pub fn backlog(&self, env: &Env) -> Duration {

@@ -33,6 +33,9 @@ const QUEUE_MEMORY: Duration = Duration::from_millis(600);
 const TURN_TIMES: u32 = 3;
 /// In bytes a second, whatever is believed. It brings one batch in each window.
 const LEAST_RATE: f64 = 64e3;
+/// Live and overdue blocks together may take this share of the downlink, if a slot's blocks then take no longer than this.
+const FULL: f64 = 0.97;
+const SLOT_TIME: Duration = Duration::from_millis(1500);
 /// So many old blocks share the window in equal parts. If all did, a backlog on a slow link would be fetched all at once.
 pub(super) const MAX_SHARING: usize = 4;
 
@@ -134,7 +137,18 @@ impl Transfers {
         let share =
             (tuning.fill - tuning.headroom * load).min(tuning.usual_share).max(tuning.least_share);
         // Live blocks that load the link also show that its estimate is not far too low.
-        let least = if load > tuning.usual_share { 0.0 } else { LEAST_RATE };
+        let least = if load > tuning.usual_share { self.left_rate(now, env) } else { LEAST_RATE };
         least.max(share * env.peers.capacity.downlink())
+    }
+
+    /// The rate that a lasting load leaves on average, as far as a slot's blocks are still on time beside it.
+    /// The pauses between short slots are over before a request is answered, so they cannot be filled one by one.
+    fn left_rate(&self, now: Time, env: &Env) -> f64 {
+        let (slot, downlink) = (env.peers.members.slot_duration(), env.peers.capacity.downlink());
+        let offered = self.load.load(now, slot, self.tuning.quota) * pace(env) / downlink;
+        let mean = self.delivered.mean(now, slot, self.tuning.quota);
+        let load = offered.max(mean).max(self.delivered_load(now, env));
+        let needed = load * slot.div_duration_f64(SLOT_TIME).max(1.0);
+        if self.lag(env).is_zero() { (FULL - needed) * downlink } else { 0.0 }
     }
 }

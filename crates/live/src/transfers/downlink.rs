@@ -24,6 +24,7 @@ use super::{FLOWING, Transfers};
 use crate::catalog::Meaning;
 use crate::cx::Cx;
 use crate::signal::{Alias, Demand, Signal};
+use crate::timing::OVERDUE;
 use crate::tunable::{millis, tunable};
 use crate::wire::PieceId;
 use crate::{IndexSet, PeerId, Time};
@@ -53,7 +54,9 @@ tunable! {
 /// A share for what was asked for ends after this long, unless a tick renews it.
 pub(super) const REQUEST_LIFE: Duration = Duration::from_millis(80);
 /// Under load an earlier block may hold one up for this long however slowly it comes: half of the promised 12 s.
-const LOADED_PATIENCE: Duration = Duration::from_secs(6);
+pub(super) const LOADED_PATIENCE: Duration = Duration::from_secs(6);
+/// A late block that gains nothing for this long is not queued, unless one that came before it gains.
+const STARVED_AFTER: Duration = Duration::from_secs(1);
 /// Blocks that have been overdue longest take turns of so many ticks at their least rate.
 const TURN_TICKS: usize = 8;
 /// The most that a backlog adds to timers. Liars' blocks can feign one.
@@ -79,10 +82,17 @@ impl Transfers {
         queue.sort_by_key(|transfer| order.standing(transfer));
         let (mut held_up, mut rate, mut latest_rate) = (IndexSet::EMPTY, 0.0, 0.0);
         let (mut newest, mut coming_slices) = (0, Vec::new());
+        let mut oldest_gaining = Duration::ZERO;
         for transfer in queue {
             transfer.measure_inflow(now);
             transfer.set_lag(lag);
-            if latest_rate > full {
+            // Later blocks may never stop passing it, and its lanes may have nothing more to send.
+            let (age, idle) = (transfer.age(now), transfer.inflow().idle());
+            let is_starved = age > OVERDUE.max(oldest_gaining) && idle > STARVED_AFTER;
+            if idle <= STARVED_AFTER {
+                oldest_gaining = oldest_gaining.max(age + FLOWING);
+            }
+            if latest_rate > full && !is_starved {
                 transfer.on_queued(now);
             }
             let is_out_of_turn = !(newest..=order.slot).contains(&transfer.id().slot);
@@ -96,7 +106,7 @@ impl Transfers {
             // Parity for slices that are only queued would bring their bytes twice.
             let stream = (transfer.id().slot, transfer.proposer());
             let awaits_slices = transfer.label().is_block() && coming_slices.contains(&stream);
-            if (rate > least || awaits_slices) && !transfer.is_own() {
+            if ((rate > least && !is_starved) || awaits_slices) && !transfer.is_own() {
                 held_up.insert(transfer.alias().into());
             }
             if transfer.label().is_slice() && transfer.inflow().is_coming(downlink) {

@@ -70,8 +70,10 @@ struct Feed {
     wants_more: bool,
     /// How many chunks it has asked for beyond the limit, less those that it has called off.
     extra: i32,
-    /// Its limit, if its link is so slow that it has a lower one than the others.
+    /// Its limit, if its link has a lower one than the others.
     own_limit: u32,
+    /// It is copied only the seeds below this index.
+    copy_end: u32,
     /// No longer than the link's packets in flight.
     lost: VecDeque<(PieceId, Hop)>,
     /// Whether it is in a queue to be served, or asleep.
@@ -196,17 +198,28 @@ impl Feeds {
 
     pub fn limit_relays(&mut self, chunks: u32) {
         let has_risen = std::mem::replace(&mut self.relay_limit, chunks) < chunks;
-        self.feeds.values_mut().for_each(|feed| feed.own_limit = u32::MAX);
+        for feed in self.feeds.values_mut() {
+            (feed.own_limit, feed.copy_end) = (u32::MAX, u32::MAX);
+        }
         if has_risen {
             self.wake(Vec::from_iter(self.takers.iter().map(PeerId)));
         }
     }
 
-    /// Gives a lower limit to those subscribers for which `limit_of` has one.
-    pub fn limit_some_relays(&mut self, limit_of: impl Fn(PeerId) -> Option<u32>) {
-        for (&peer, feed) in &mut self.feeds {
-            feed.own_limit = limit_of(peer).unwrap_or(u32::MAX);
-        }
+    /// The peers that have feeds, in no order.
+    pub fn peers(&self) -> impl Iterator<Item = PeerId> {
+        self.feeds.keys().copied()
+    }
+
+    /// Gives one subscriber a lower limit.
+    pub fn limit_relays_to(&mut self, peer: PeerId, chunks: u32) {
+        self.feeds.entry(peer).and_modify(|feed| feed.own_limit = chunks);
+    }
+
+    /// Copies to one lane-mate only the chunks below this index. An entry cannot count what the others send, but a lane
+    /// is seeded in order.
+    pub fn limit_copies_to(&mut self, peer: PeerId, end: u32) {
+        self.feeds.entry(peer).and_modify(|feed| feed.copy_end = end);
     }
 
     pub fn prefer(&mut self, chunks: IndexSet) {
@@ -260,6 +273,7 @@ impl Feeds {
             wants_more: false,
             extra: 0,
             own_limit: u32::MAX,
+            copy_end: u32::MAX,
             lost: VecDeque::new(),
             is_scheduled: false,
             is_stopped: false,

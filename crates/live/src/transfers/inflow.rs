@@ -52,6 +52,11 @@ impl Inflow {
         }
     }
 
+    /// How long it had gained nothing when it was last measured.
+    pub fn idle(&self) -> Duration {
+        self.measured_at - self.gained_at
+    }
+
     /// Whether it will be in so soon, if it goes on as at this moment.
     pub fn ends_within(&self, span: Duration) -> bool {
         self.missing <= self.latest_rate * span.as_secs_f64()

@@ -463,6 +463,7 @@ impl Transfers {
         self.turns.on_tick();
         self.retire_missed(cx, env);
         self.memory.tend(cx, env);
+        self.promote_late(cx.now, env);
         self.finish_items_first(cx.now);
         self.review_delays(cx.now, env);
         self.share_downlink(cx, is_requested, env);

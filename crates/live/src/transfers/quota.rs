@@ -111,6 +111,28 @@ impl Quota {
     }
 }
 
+/// Gives the downlinks that cannot afford a block's common quota one of their own.
+#[derive(Clone, Copy)]
+pub(super) struct LinkQuotas {
+    load: f64,
+    pace: f64,
+    common: Option<f64>,
+    pub tuning: Tuning,
+}
+
+impl LinkQuotas {
+    /// The multiple of k for a downlink of this `rate`. While a node `is_behind`, every chunk of a margin delays
+    /// a block that it waits for.
+    pub fn of(&self, rate: Option<f64>, is_behind: bool) -> Option<f64> {
+        let (slower, least) = (self.pace / rate.unwrap_or(self.pace), 1.0 + self.tuning.margin);
+        let times = (self.tuning.fill / (self.load * slower)).max(least);
+        if is_behind && (self.common.is_some() || times < ALL_CHUNKS) {
+            return Some(least);
+        }
+        Some(times).filter(|&it| slower > SLOW_LINK && it < self.common.unwrap_or(ALL_CHUNKS))
+    }
+}
+
 /// The room that the mean load leaves to streams. Half of it is for each of their two extra costs.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Headroom {
@@ -182,12 +204,17 @@ impl LoadMeter {
         (kept * self.busy_s, kept * self.passed_s + pause.min(span).as_secs_f64())
     }
 
-    /// What streams may spend beyond the cost of plain blocks. There is no bound while links have room for all chunks.
-    pub fn headroom(&self, now: Time, slot: Duration, tuning: Tuning) -> Option<Headroom> {
+    /// The load over the last several slots.
+    pub fn mean(&self, now: Time, slot: Duration, tuning: Tuning) -> f64 {
         // The block that is being written is not counted yet, so neither is its slot.
         let pause = (now - self.counted_at).saturating_sub(slot);
         let (busy_s, passed_s) = self.decayed(pause, slot, tuning);
-        let load = busy_s / passed_s;
+        busy_s / passed_s
+    }
+
+    /// What streams may spend beyond the cost of plain blocks. There is no bound while links have room for all chunks.
+    pub fn headroom(&self, now: Time, slot: Duration, tuning: Tuning) -> Option<Headroom> {
+        let load = self.mean(now, slot, tuning);
         let half = (tuning.stream_fill - load).max(0.0) / 2.0;
         (load > tuning.fill / ALL_CHUNKS).then(|| Headroom {
             for_slices: half.max(tuning.least_slice_share),
@@ -205,12 +232,10 @@ impl LoadMeter {
         if now - self.counted_at < 2 * span { self.load } else { 0.0 }
     }
 
-    /// The quota of a downlink that is `slower` by this factor than most slow ones, if lasting load makes that less than the `common` one.
-    pub fn slow_quota(&self, slower: f64, common: Quota, tuning: Tuning) -> Option<f64> {
-        let times = (tuning.fill / (self.load * slower)).max(1.0 + tuning.margin);
-        Some(times).filter(|&it| {
-            self.has_lasted() && slower > SLOW_LINK && it < common.relays.unwrap_or(ALL_CHUNKS)
-        })
+    /// The quotas of single downlinks, beside the `common` one for links of this `pace`. Only lasting load has any.
+    pub fn link_quotas(&self, pace: f64, common: Quota, tuning: Tuning) -> Option<LinkQuotas> {
+        let common = common.relays;
+        self.has_lasted().then_some(LinkQuotas { load: self.load, pace, common, tuning })
     }
 
     /// The quota of the block that was counted last.
@@ -290,7 +315,9 @@ mod tests {
         let (mut meter, tuning) = (LoadMeter::default(), Tuning::default());
         let quotas = [0, 1, 2, 3].map(|at| {
             meter.add(START + ms(1000 * at), ms(250), ms(1000), tuning);
-            [1.0, 4.0].map(|slower| meter.slow_quota(slower, Quota::default(), tuning))
+            [1.0, 4.0].map(|slower| {
+                meter.link_quotas(slower, Quota::default(), tuning)?.of(Some(1.0), false)
+            })
         });
         assert_eq!(quotas[2..], [[None, None], [None, Some(1.05)]]);
     }

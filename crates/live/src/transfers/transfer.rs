@@ -42,6 +42,7 @@ use super::env::Env;
 use super::feeds::{self, Feeds};
 use super::fetcher::{self, Fetcher, Window};
 use super::inflow::Inflow;
+use super::quota::LinkQuotas;
 use super::scheduler::{DEADLINE, Ticket, pace, time_at};
 use super::seeder::{self, Seeder};
 use super::verified::Verified;
@@ -73,6 +74,7 @@ struct Live {
     my_lane: usize,
     /// The part of the block that a subscriber expects from that lane.
     share: f64,
+    link_quotas: Option<LinkQuotas>,
     ticket: Ticket,
     inflow: Inflow,
     proposer: Option<PeerId>,
@@ -191,6 +193,7 @@ impl Transfer {
             epoch: contacts.epoch().clone(),
             my_lane,
             share: contacts.share(my_lane),
+            link_quotas: None,
             ticket: Ticket::at(now),
             inflow: Inflow::new(now, &self.held, downlink),
             proposer: self.label.proposer().and_then(|key| contacts.epoch().find(&key)),

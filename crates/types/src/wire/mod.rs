@@ -395,8 +395,15 @@ pub struct Load {
     pub lane_kb_per_s: u32,
     /// What it has measured of its own downlink, in kilobytes a second.
     pub downlink_kb_per_s: u32,
-    /// How long its downlink needs for the live blocks that are queued for it.
+    /// How long its downlink needs for the live blocks that are queued for it. The lowest bit is a [flag](Self::is_behind).
     pub backlog_ms: u16,
+}
+
+impl Load {
+    /// True if the sender waits for old or late blocks under load, and so wants no margins.
+    pub fn is_behind(&self) -> bool {
+        self.backlog_ms & 1 == 1
+    }
 }
 
 impl Packet {

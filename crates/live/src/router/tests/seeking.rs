@@ -220,8 +220,7 @@ fn ask_with_everybody(node: &mut Scripted, block: &Sample) {
 
 /// A liar claims the whole block for 3.5 s, and a part's keeper comes after 12 s.
 #[test]
-#[should_panic(expected = "the part is not fetched")]
-fn known_issue_n_fetch23_a_false_claim_keeps_a_later_part_from_being_fetched() {
+fn a_false_claim_does_not_keep_a_later_part_from_being_fetched() {
     let is_fetched = |claim: u32| {
         let (mut node, block) = (Scripted::ready(135, SLOT), Sample::new(OLD_SLOT, 640));
         ask_with_everybody(&mut node, &block);
@@ -366,7 +365,13 @@ fn a_root_is_sought_in_time_behind_150_that_have_just_been_asked_for() {
 
 #[test]
 #[should_panic(expected = "the holder is asked too late")]
-fn known_issue_n_seek2_a_root_waits_behind_many_that_have_just_been_asked_for() {
+fn known_issue_n_seek2_a_root_waits_behind_750_that_have_just_been_asked_for() {
+    let is_in_time = |hopeless| wait_behind(250, hopeless, ms(0)) < LIMIT;
+    assert!((748..754).all(is_in_time), "the holder is asked too late");
+}
+
+#[test]
+fn a_root_is_sought_in_time_behind_250_that_have_just_been_asked_for() {
     // The holder's place among the links is drawn by lot.
     let is_in_time = |hopeless| wait_behind(250, hopeless, ms(0)) < LIMIT;
     assert!((248..254).all(is_in_time), "the holder is asked too late");
@@ -402,8 +407,7 @@ fn come_from_scattered_parts(count: u64) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "blocks of 80 came in time")]
-fn known_issue_n_fetch6_a_slow_uplink_has_too_few_questions_for_very_many_scattered_blocks() {
+fn a_slow_uplink_has_enough_questions_for_80_scattered_blocks() {
     let come = come_from_scattered_parts(80);
     assert!(come == 80, "{come} blocks of 80 came in time");
 }

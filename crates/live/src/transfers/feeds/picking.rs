@@ -102,6 +102,8 @@ impl Feeds {
     /// go unasked. Returns how many that is.
     pub fn extend_burst(&mut self, peer: PeerId, wanted: impl Iterator<Item = u16>) -> u32 {
         let Some(feed) = self.feeds.get_mut(&peer) else { return 0 };
+        let end = feed.copy_end;
+        let wanted = wanted.take_while(|&index| u32::from(index) < end);
         let unasked = feed.limit(self.relay_limit).min(self.relay_limit);
         let (log, position, most) = match &mut feed.cursor {
             Some((Hop::Copy, position)) => (&self.seeds, position, u32::MAX),
@@ -150,8 +152,15 @@ impl Feeds {
                 Hop::Copy => (&mut self.seeds, Purpose::Copy),
                 _ => (&mut self.lane, Purpose::Relay),
             };
-            if let Some(&id) = log.order.get(*position) {
+            while let Some(&id) = log.order.get(*position) {
                 *position += 1;
+                let first_chunk = match id {
+                    PieceId::Chunk(index) => index.into(),
+                    PieceId::Proof(group) => held.layout().chunks_of(group.into()).start,
+                };
+                if first_chunk >= feed.copy_end {
+                    continue;
+                }
                 feed.relayed += u32::from(matches!(id, PieceId::Chunk(_)));
                 return pick(id, *hop, purpose);
             }

@@ -86,6 +86,17 @@ fn a_standing_feed_gets_each_piece_of_its_log_once_however_late_it_opens() {
 }
 
 #[test]
+fn a_lane_mate_with_a_limit_is_copied_only_the_seeds_below_it_in_whatever_order_they_come() {
+    let mut rig = Rig::new();
+    assert!(rig.feeds.open_copy(B));
+    rig.feeds.limit_copies_to(B, 2);
+    [Proof(0), Chunk(1), Chunk(2), Proof(9), Chunk(0)]
+        .into_iter()
+        .for_each(|id| rig.feeds.add_seed(id));
+    assert_eq!(rig.ids(Rank::Mate), [Proof(0), Chunk(1), Chunk(0)]);
+}
+
+#[test]
 fn with_two_lanes_copies_take_turns_with_relays() {
     let mut rig = Rig::new();
     rig.feeds.set_scarcity(1.0);

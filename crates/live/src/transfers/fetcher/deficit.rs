@@ -209,8 +209,11 @@ impl Deficit {
         }
         self.ask_at = now + quiet / 2;
         let providers = self.providers(monitor, view);
-        let hedge =
-            if is_long { 0 } else { lacking / providers.len().max(1) as u32 + SPARE_CHUNKS };
+        let hedge = if is_long || view.overlay.contacts().is_behind() {
+            0
+        } else {
+            lacking / providers.len().max(1) as u32 + SPARE_CHUNKS
+        };
         let mut unasked = lacking + SPARE_CHUNKS;
         for &(lane, peer, rtt) in &providers {
             let (owed, left) = self.owed(lane, view.share(lane));

@@ -51,11 +51,11 @@ impl Transfers {
                 self.load.quota(&conditions, self.tuning.quota)
             };
         transfer.limit_to_quota(quota, (self.tuning.quota, self.tuning.limit));
-        let pace = pace(env);
-        let quota_of = |rate: f64| {
-            self.load.slow_quota(pace / rate, quota, self.tuning.quota).filter(|_| !is_exception)
-        };
-        transfer.limit_slow_links(quota_of, self.tuning.quota, env);
+        if let Some(quotas) = self.load.link_quotas(pace(env), quota, self.tuning.quota)
+            && !is_exception
+        {
+            transfer.limit_links(quotas, env);
+        }
         if id.slot <= env.peers.members.slot() {
             self.issue_ticket(now, id, env);
         }

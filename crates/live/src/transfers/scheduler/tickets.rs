@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::{DEADLINE, Ticket, pace, proposers, time_at};
+use crate::transfers::downlink::LOADED_PATIENCE;
 use crate::transfers::quota::{Quota, WIRE_COST};
 use crate::transfers::shares::Position;
 use crate::transfers::transfer::Transfer;
@@ -20,6 +21,23 @@ impl Transfers {
             self.issue_ticket(now, id, env);
         }
         self.shares.on_slot(now, &env.peers.members);
+    }
+
+    /// Lets no further block pass one in excess that has waited for half of the promised 12 s. If the links cannot carry
+    /// all blocks, some must be late, and those in excess stay behind.
+    pub(in crate::transfers) fn promote_late(&mut self, now: Time, env: &Env) {
+        let load = self.load.mean(now, env.peers.members.slot_duration(), self.tuning.quota);
+        if load >= 1.0 || env.overlays.is_overloaded(now) {
+            return;
+        }
+        self.memory.change_where(
+            |it| it.ticket().is_some_and(Ticket::is_excess) && it.age(now) > LOADED_PATIENCE,
+            |it| {
+                let Some(ticket) = it.ticket() else { return };
+                let position = Ticket::at(now.before(it.age(now))).position;
+                it.set_ticket(Ticket { position, ..ticket });
+            },
+        );
     }
 
     /// Gives a slice its place among those of the slot's other proposers.

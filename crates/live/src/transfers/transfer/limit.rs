@@ -17,7 +17,7 @@ use super::draft::Draft;
 use super::{State, Transfer};
 use crate::cx::Cx;
 use crate::transfers::env::Env;
-use crate::transfers::quota::{self, Quota};
+use crate::transfers::quota::{self, LinkQuotas, Quota};
 use crate::tunable::{millis, tunable};
 use crate::wire::Message;
 use crate::{Content, Incident, IndexSet, PeerId, Time};
@@ -103,7 +103,8 @@ impl Transfer {
     /// Limits a live transfer of which most receivers `need` so many chunks.
     pub fn limit_to(&mut self, need: u32, tuning: Tuning) {
         let is_open = self.limit.as_ref().is_none_or(|limit| limit.is_quota);
-        let Some(live) = self.live.as_ref().filter(|_| is_open) else { return };
+        let Some(live) = self.live.as_mut().filter(|_| is_open) else { return };
+        live.link_quotas = None;
         let need = f64::from(need.min(self.held.layout().k()));
         let spare = if self.label.is_items() { 0.0 } else { tuning.spare * need };
         let chunks = (need * (1.0 + tuning.margin) + spare.min(tuning.max_spare)).ceil();
@@ -170,26 +171,41 @@ impl Transfer {
             Some(Limit { is_quota: true, relays: relays * k, ..Limit::new(seeds, tunings.1) });
     }
 
-    /// Limits a plain live block on the links that are too slow for its common quota. `quota_of` gives the multiple of k for
-    /// a downlink's rate, if that is less.
-    pub fn limit_slow_links(
-        &mut self,
-        quota_of: impl Fn(f64) -> Option<f64>,
-        tuning: quota::Tuning,
-        env: &Env,
-    ) {
+    /// Limits a plain live block on the links that cannot afford its common quota.
+    pub fn limit_links(&mut self, quotas: LinkQuotas, env: &Env) {
         let is_open = self.limit.as_ref().is_none_or(|limit| limit.is_quota);
-        let Some(live) = self.live.as_ref().filter(|_| is_open) else { return };
-        let k = f64::from(self.held.layout().k());
-        let contacts = env.overlays.of(&live.epoch).contacts();
-        self.feeds.limit_some_relays(|peer| {
-            let times = quota_of(contacts.claimed_downlink(peer)?)?;
-            Some((times * k * live.share).ceil() as u32)
-        });
+        let Some(live) = self.live.as_mut().filter(|_| is_open) else { return };
+        live.link_quotas = Some(quotas);
+        let is_behind = env.overlays.of(&live.epoch).contacts().is_behind();
         if let State::Fetching(fetcher) = &mut self.state
-            && let Some(times) = quota_of(env.peers.capacity.downlink())
+            && let Some(times) = quotas.of(Some(env.peers.capacity.downlink()), is_behind)
         {
-            fetcher.set_quota(self.started_at, Some((times * k, tuning)), &self.held);
+            let chunks = times * f64::from(self.held.layout().k());
+            let chunks = self.limit.as_ref().map_or(chunks, |limit| limit.relays.min(chunks));
+            fetcher.set_quota(self.started_at, Some((chunks, quotas.tuning)), &self.held);
+        }
+        for peer in Vec::from_iter(self.feeds.peers()) {
+            self.limit_feed(peer, env);
+        }
+    }
+
+    /// Gives a peer's feed the quota of its link, if that has one. A lane-mate with fewer copies must wait for its
+    /// slowest entry or ask other lanes, so only one that is behind has fewer.
+    pub(super) fn limit_feed(&mut self, peer: PeerId, env: &Env) {
+        let Some(live) = self.live.as_ref().filter(|_| !self.is_whole()) else { return };
+        let (contacts, layout) = (env.overlays.of(&live.epoch).contacts(), self.held.layout());
+        let (rate, is_behind) =
+            (contacts.claimed_downlink(peer), contacts.claims_to_be_behind(peer));
+        let Some(times) = live.link_quotas.and_then(|it| it.of(rate, is_behind)) else { return };
+        let (chunks, lanes) =
+            ((times * f64::from(layout.k()) * live.share).ceil(), live.epoch.lanes());
+        if lanes.lane_of(peer) != Some(live.my_lane) {
+            self.feeds.limit_relays_to(peer, chunks as u32);
+        } else if is_behind
+            && lanes.count() > 1
+            && let Some(end) = lanes.chunks(live.my_lane, layout).iter().nth(chunks as usize)
+        {
+            self.feeds.limit_copies_to(peer, end);
         }
     }
 

@@ -152,6 +152,7 @@ impl Transfer {
             let mates = env.overlays.of(&live.epoch).contacts().of_lane(live.my_lane);
             for mate in mates.filter(|&mate| env.peers.links.get(mate).is_some()) {
                 self.open_copy(cx, mate);
+                self.limit_feed(mate, env);
             }
         }
         for &Piece { id, .. } in seeds {

@@ -66,6 +66,7 @@ impl Transfer {
             && !self.is_in_the_way(cx.now, env)
         {
             self.open_copy(cx, peer);
+            self.limit_feed(peer, env);
         }
     }
 
@@ -113,6 +114,7 @@ impl Transfer {
             && live.epoch.lanes().lane_of(peer).is_some_and(|lane| lane != live.my_lane)
             && self.feeds.open_guest(peer, env.overlays.of(&live.epoch).priority_of(peer))
         {
+            self.limit_feed(peer, env);
             self.announce(cx, peer);
         }
         self.feeds.on_extra(peer, chunks);

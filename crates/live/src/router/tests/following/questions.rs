@@ -63,3 +63,40 @@ fn an_upstream_that_is_behind_with_live_blocks_gets_no_repair_and_one_clients_bl
     rig.run(2 * STALLED);
     assert_eq!(are_asked_for(&rig), [true; 2], "the link is idle now");
 }
+
+/// A client asks for so many old blocks, one after the other.
+fn backlog(rig: &mut Rig, count: u64) -> Vec<Header> {
+    let headers = Vec::from_iter((0..count).map(|nth| header(SLOT - 90 + nth)));
+    for &header in &headers {
+        rig.request(header, ms(60_000));
+        rig.run(ms(2));
+    }
+    headers
+}
+
+#[test]
+fn a_root_whose_question_was_lost_does_not_wait_for_all_later_ones() {
+    let mut rig = Rig::new();
+    let headers = backlog(&mut rig, 60);
+    rig.run(ms(5000));
+    let asked = pick!(rig.heard, (0, Message::WatchRoot(root)) => *root);
+    let end = asked.iter().position(|&root| root == headers[59].id().root).unwrap();
+    assert!(asked[..end].iter().filter(|&&root| root == headers[0].id().root).count() > 1);
+}
+
+#[test]
+fn an_old_block_passes_those_that_were_asked_for_later_and_offered_sooner() {
+    let (mut rig, live) = (Rig::new(), Sample::new(SLOT, 256));
+    rig.announce(0, ALIAS, live.header);
+    let headers = backlog(&mut rig, 3);
+    for nth in [1, 2, 0] {
+        rig.links[0].send(Message::AnnounceRoot(100 + nth as Alias, headers[nth].id().root));
+        rig.run(ms(20));
+    }
+    for index in 0..26 {
+        rig.give_chunks(0, &live, index..index + 1);
+        rig.run(ms(100));
+    }
+    let followed = pick!(rig.heard, (0, Message::Follow(id, _)) => id.root);
+    assert_eq!(followed[1..], [1, 2, 0, 1, 2].map(|nth| headers[nth].id().root));
+}

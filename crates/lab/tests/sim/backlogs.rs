@@ -1,0 +1,53 @@
+//! Blocks that wait behind others under lasting load, on links that can carry them all.
+
+use swell_lab::plan::{Overrides, Plan};
+use swell_lab::scenario::Scenario;
+
+use crate::harness::{Outcome, run};
+
+/// Runs twelve validators, of which three have 5 Mbps and the others 20.
+fn beside_fast_links(seed: u64, rest: &str) -> Outcome {
+    let text = format!(
+        "seed = {seed}
+         warm_up_s = 12
+         tail_s = 16
+         network = {{ regions = 'world' }}
+         {rest}
+         [validators]
+         count = 12
+         classes = [{{ name = 'slow', share = 0.25, mbps = 5 }}, {{ name = 'fast', mbps = 20 }}]"
+    );
+    run(Plan::resolve(&Scenario::parse(&text).unwrap(), Overrides::default()).unwrap())
+}
+
+/// Two proposers fill about 70% of the slow links, with blocks of 0.1 to 0.8 MB.
+fn check_uneven_proposers(seed: u64) {
+    let text = "node = { slot_s = 1 }
+        [blocks]
+        count = 40
+        proposers_per_slot = 2
+        size_mb = 0.1
+        heavy_tail = { shape = 1.5, max_mb = 0.8 }";
+    let slowest_s = beside_fast_links(seed, text).summary.max_s.unwrap();
+    assert!(slowest_s < 12.0, "a long block is late: {slowest_s} s");
+}
+
+#[test]
+fn later_blocks_do_not_pass_a_long_one_for_ever() {
+    check_uneven_proposers(4);
+}
+
+#[test]
+#[ignore = "long: .ci/run runs it"]
+#[should_panic(expected = "a long block is late")]
+fn known_issue_m40_long_blocks_that_come_together_overfill_a_slow_minority() {
+    check_uneven_proposers(3);
+}
+
+#[test]
+fn margins_do_not_take_the_link_of_a_node_that_catches_up() {
+    let text = "node = { slot_s = 0.5 }
+        blocks = { count = 56, size_mb = 0.14 }
+        events = [{ at_s = 4, for_s = 7, do = 'kill', who = { class = 'slow', count = 1 } }]";
+    beside_fast_links(2, text).holds(&["P2a", "P2c"]);
+}
