@@ -6,10 +6,10 @@
 
 **Cause.** A withdrawal leaves no trace, and a start takes every set on the disk.
 
-**Fix.** A roster's later epochs leave the mark `SLOT.filed`. A node that starts with the mark and without the set tells its peers that the set is withdrawn.
+**Fix.** A roster's later epochs leave the mark `SLOT.taken`. A node that starts with the mark and without the set tells its peers that the set is withdrawn.
 If over a third say so of a set that only a node's disk has, that node signs nothing in its slots, and deletes its file. `swell run` then starts again before it answers any client.
 Peers that merely lack the set prove nothing, since they may yet be given it. So an old roster that is put back still withdraws nothing.
 
 **Test.** `an_old_disk_loses_an_epoch_that_over_a_third_have_withdrawn`.
 
-**Cost.** A start with such a set delays the API by up to 3 s. If the peers speak only later, the status asks for a restart. A set that the chain gave is never dropped.
+**Cost.** A start with such a set delays the API by up to 3 s. If the peers speak only later, the status asks for a restart.

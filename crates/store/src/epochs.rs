@@ -22,8 +22,12 @@ const SUFFIXES: [&str; 2] = [".spare.epoch", ".epoch"];
 
 const MARK_SUFFIX: &str = ".deleted";
 const GIVEN_SUFFIX: &str = ".given";
-const FILED_SUFFIX: &str = ".filed";
+const TAKEN_SUFFIX: &str = ".taken";
+const RETAKEN_SUFFIX: &str = ".retaken";
 const MERGED: &str = "sets.merged";
+
+/// Of the sets that have their files, only so many of the latest stay marked as taken.
+const MAX_TAKEN: usize = 32;
 
 /// Twice the longest description that a node takes. A longer file is damaged.
 const MAX_FILE_BYTES: u64 = 16 << 20;
@@ -46,8 +50,10 @@ pub struct Marks {
     pub deleted: Option<[Slot; 2]>,
     /// Sets begin here that cannot be withdrawn. One whose file has gone is lost.
     pub given: BTreeSet<Slot>,
-    /// A roster file has given sets that begin here. One whose file has gone is withdrawn.
-    pub filed: BTreeSet<Slot>,
+    /// Sets were taken that begin here. One that has left no other trace is withdrawn.
+    pub taken: BTreeSet<Slot>,
+    /// The sets that begin here were given after a withdrawal, which is therefore not theirs.
+    pub retaken: BTreeSet<Slot>,
     /// Whether the files have been merged with a roster. Earlier releases let that overrule them, so until
     /// then one may be stale.
     pub are_merged: bool,
@@ -58,7 +64,8 @@ impl Marks {
     pub fn add(&mut self, other: Self) {
         self.deleted = span(self.deleted.into_iter().chain(other.deleted).flatten());
         self.given.extend(other.given);
-        self.filed.extend(other.filed);
+        self.taken.extend(other.taken);
+        self.retaken.extend(other.retaken);
         self.are_merged |= other.are_merged;
     }
 
@@ -126,7 +133,8 @@ impl Epochs {
         Ok(Marks {
             deleted: span(names.iter().filter_map(|name| marked_by(name)).flatten()),
             given: ending(GIVEN_SUFFIX).collect(),
-            filed: ending(FILED_SUFFIX).collect(),
+            taken: ending(TAKEN_SUFFIX).collect(),
+            retaken: ending(RETAKEN_SUFFIX).collect(),
             are_merged: names.iter().any(|name| name == MERGED),
         })
     }
@@ -137,7 +145,14 @@ impl Epochs {
         let given = marks.given.difference(&had.given);
         let mut names = Vec::from_iter(given.map(|slot| format!("{slot}{GIVEN_SUFFIX}")));
         names
-            .extend(marks.filed.difference(&had.filed).map(|slot| format!("{slot}{FILED_SUFFIX}")));
+            .extend(marks.taken.difference(&had.taken).map(|slot| format!("{slot}{TAKEN_SUFFIX}")));
+        let retaken = marks.retaken.difference(&had.retaken);
+        names.extend(retaken.map(|slot| format!("{slot}{RETAKEN_SUFFIX}")));
+        if had.taken.len() > 2 * MAX_TAKEN {
+            for slot in (&had.taken & &self.first_slots()?).iter().rev().skip(MAX_TAKEN) {
+                self.disk.remove(&format!("{slot}{TAKEN_SUFFIX}")).ok();
+            }
+        }
         if let Some([first, last]) = marks.deleted
             && had.deleted.is_none_or(|[least, most]| first < least || most < last)
         {
@@ -191,8 +206,10 @@ impl Epochs {
         let mut synced = locked(&self.synced);
         synced.remove(&first_slot);
         let listed = self.disk.list()?;
-        let mut files = listed.iter().filter(|name| slot_of(name) == Some(first_slot));
-        files.try_for_each(|name| self.disk.remove(name))?;
+        // Were the mark to outlast the file, the set would count as lost.
+        let mark = listed.iter().filter(|name| slot_before(name, GIVEN_SUFFIX) == Some(first_slot));
+        let files = listed.iter().filter(|name| slot_of(name) == Some(first_slot));
+        mark.chain(files).try_for_each(|name| self.disk.remove(name))?;
         self.disk.sync_names()
     }
 
@@ -200,7 +217,9 @@ impl Epochs {
     /// is durable.
     fn delete(&self, listed: &[String], oldest: Slot) -> io::Result<()> {
         let old = |name: &String| {
-            let marked = slot_before(name, GIVEN_SUFFIX).or(slot_before(name, FILED_SUFFIX));
+            let marked = [GIVEN_SUFFIX, TAKEN_SUFFIX, RETAKEN_SUFFIX]
+                .iter()
+                .find_map(|it| slot_before(name, it));
             slot_of(name).or(marked).filter(|&slot| slot < oldest)
         };
         let marked = listed.iter().filter_map(|name| marked_by(name)).flatten();

@@ -5,6 +5,8 @@
 //!
 //! A node also notes the sets that its operator has withdrawn, since a peer's backup may bring one back.
 
+use std::collections::BTreeSet;
+
 use swell_types::wire::List;
 use swell_types::wire::lookup::{MAX_NOTED_SETS, SetNotes};
 use swell_types::{IndexSet, Slot, quorum};
@@ -16,8 +18,8 @@ pub fn first_owed(cx: &Env) -> Slot {
     cx.members.oldest_slot().min(cx.view.aged)
 }
 
-/// This node's notes, which replace the `earlier` ones.
-pub fn of(cx: &Env, earlier: &SetNotes) -> SetNotes {
+/// This node's notes, which replace the `earlier` ones. It passes on the withdrawal that it has `learnt` from peers.
+pub fn of(cx: &Env, earlier: &SetNotes, learnt: Option<Slot>) -> SetNotes {
     let members = cx.members;
     let held = members.expired_since(0).iter().chain(members.epochs());
     let (mut later, mut end, mut with_leavers) = (IndexSet::EMPTY, Slot::MAX, Vec::new());
@@ -36,7 +38,8 @@ pub fn of(cx: &Env, earlier: &SetNotes) -> SetNotes {
     with_leavers.reverse();
     // Whoever lacks some is likeliest to lack the oldest.
     with_leavers.truncate(MAX_NOTED_SETS);
-    let withdrawn = cx.config.withdrawn_sets.iter().rev().filter(|&&it| !members.has_epoch(it));
+    let withdrawn = BTreeSet::from_iter(cx.config.withdrawn_sets.iter().copied().chain(learnt));
+    let withdrawn = withdrawn.iter().rev().filter(|&&it| !members.has_epoch(it));
     SetNotes {
         unheld_before: members.first_with_room(),
         with_leavers: List(with_leavers),

@@ -150,7 +150,7 @@ impl UnknownSets {
         if was.is_some_and(|it| (it.0, it.1) == (count, oldest)) && !has_ended {
             return;
         }
-        let notes = notes::of(cx, &self.notes);
+        let notes = notes::of(cx, &self.notes, self.found.withdrawn_elsewhere);
         for link in cx.links.all.iter().filter(|_| notes != self.notes) {
             cx.send(link.peer, Lookup::SetNotes { notes: notes.clone() });
         }
@@ -244,18 +244,25 @@ impl UnknownSets {
             self.least(shared, |peers| self.include_honest(cx, peers) || back_own_stake(cx, peers));
         self.found.lacked_leavers = notes::lacked_leavers(cx, &self.notes)
             .or(self.honest_min(cx, |word| notes::lacked_leavers(cx, &word.notes)));
-        self.found.withdrawn_set = self.withdrawn_set(cx);
+        self.found.withdrawn_set = self.withdrawn_set(cx, true);
+        let learnt = self.withdrawn_set(cx, false);
+        if learnt.is_some() && learnt != self.found.withdrawn_elsewhere {
+            (self.found.withdrawn_elsewhere, self.noted_at) = (learnt, None);
+            self.take_notes(cx);
+        }
         let unheld = |word: &Word| Some(Reverse(word.notes.unheld_before));
         self.found.unnamed_before = self.honest_min(cx, unheld).map_or(0, |it| it.0);
         cx.env.view.unknown_set_from =
             self.honest_min(cx, |word| word.lacked.range(current..).next().copied());
     }
 
-    /// The last of this node's sets that so many peers have withdrawn that one of them is honest.
-    fn withdrawn_set(&self, cx: &Cx) -> Option<Slot> {
+    /// The last set that so many peers have withdrawn that one of them is honest, of those that are held or are not.
+    fn withdrawn_set(&self, cx: &Cx, is_held: bool) -> Option<Slot> {
         let mut named = BTreeMap::<Slot, IndexSet>::new();
         for (peer, word) in &self.words {
-            for &slot in word.notes.withdrawn.0.iter().filter(|&&it| cx.members.has_epoch(it)) {
+            for &slot in
+                word.notes.withdrawn.0.iter().filter(|&&it| cx.members.has_epoch(it) == is_held)
+            {
                 named.entry(slot).or_default().insert(peer.0);
             }
         }

@@ -233,7 +233,8 @@ impl Promises {
             let marks = swell_store::Marks {
                 deleted: Some([1, 2]),
                 given: [2].into(),
-                filed: [3].into(),
+                taken: [3].into(),
+                retaken: [3].into(),
                 are_merged: true,
             };
             store.epochs().mark(&marks).ok();

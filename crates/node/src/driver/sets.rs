@@ -89,6 +89,8 @@ pub struct Sets {
     built: Vec<Slot>,
     /// Those of the roster file's.
     filed: BTreeSet<Slot>,
+    /// Those that this process has from the disk alone.
+    inherited: BTreeSet<Slot>,
     /// Those that the disk is not known to have. One that is absent is written as a gap.
     unsaved: BTreeMap<Slot, Option<Arc<ValidatorSet>>>,
     /// Why they could not be written.
@@ -109,6 +111,7 @@ impl Sets {
             sequence: built.iter().map(|&slot| (slot, State::Unread(String::new()))).collect(),
             filed: built.iter().copied().filter(|_| source == Source::Roster).collect(),
             built,
+            inherited: BTreeSet::new(),
             unsaved: own.iter().map(|set| (set.first_slot, Some(set.clone().into()))).collect(),
             refusal: None,
             unlisted: Some(String::new()),
@@ -166,9 +169,9 @@ impl Sets {
         sets.into_values().collect()
     }
 
-    /// The sets that a roster file once gave, and that neither it nor the disk has any more.
+    /// The sets that were once taken, and that neither the builder nor the disk has any more.
     pub fn withdrawn(&self) -> Vec<Slot> {
-        self.marks.filed.iter().copied().filter(|it| !self.sequence.contains_key(it)).collect()
+        self.marks.taken.iter().copied().filter(|it| !self.sequence.contains_key(it)).collect()
     }
 
     /// True for a set that an earlier roster file gave, and the present one leaves out. Either the old file
@@ -179,15 +182,19 @@ impl Sets {
             && !self.marks.given.contains(&first_slot)
     }
 
-    fn on_listed(&mut self, listing: Listing) {
+    fn on_listed(&mut self, mut listing: Listing) {
         let unmarked = listing.marks.deleted.is_none() && listing.trouble.is_none();
         let oldest = listing.first_slots.first().filter(|_| unmarked);
         let deleted = oldest.and_then(|&oldest| self.gap_before(oldest));
         self.marks.add(Marks { deleted, ..Marks::default() });
         for slot in listing.first_slots.into_iter().chain(listing.marks.given.clone()) {
+            self.inherited.extend((!self.sequence.contains_key(&slot)).then_some(slot));
             self.sequence.entry(slot).or_insert(State::Sound);
+            listing.marks.taken.remove(&slot);
         }
+        // Only the marks of withdrawn sets stay in memory.
         self.marks.add(listing.marks);
+        self.marks.retaken.extend(self.built.iter().filter(|it| self.marks.taken.contains(it)));
         self.unlisted = listing.trouble;
     }
 
@@ -293,6 +300,8 @@ impl Sets {
     fn on_given(&mut self, set: Arc<ValidatorSet>, source: Source) {
         // The operator may withdraw a set of the roster's, by deleting its file too.
         let slot = set.first_slot;
+        self.inherited.remove(&slot);
+        self.marks.retaken.extend(self.marks.taken.take(&slot));
         if source == Source::Roster {
             self.filed.insert(slot);
         } else if !self.filed.contains(&slot) {
@@ -326,8 +335,8 @@ impl Sets {
         let unsaved = self.unsaved.keys().copied().filter(|it| sets.contains_key(it)).collect();
         let merges = !self.marks.are_merged && self.unchecked().next().is_none();
         let later = sets.keys().rev().copied().filter(|&it| it > self.built[0]);
-        let filed = later.filter(|it| self.filed.contains(it)).take(AHEAD).collect();
-        let marks = Marks { filed, ..self.marks.clone() };
+        let mut marks = self.marks.clone();
+        marks.taken.extend(later.take(AHEAD));
         let doomed = self.sequence.iter().filter(|it| *it.1 == State::Withdrawn { has_file: true });
         let withdrawn = doomed.map(|it| *it.0).collect();
         Ok(Save { sets, unsaved, withdrawn, merges, is_awaited: false, marks, first_kept })
@@ -350,6 +359,9 @@ impl Sets {
             }
             for (slot, _) in self.sequence.extract_if(..save.first_kept, |_, _| true) {
                 self.marks.given.remove(&slot);
+                self.inherited.remove(&slot);
+                self.marks.taken.retain(|&it| it > slot);
+                self.marks.retaken.remove(&slot);
                 self.marks.add(Marks { deleted: Some([slot; 2]), ..Marks::default() });
             }
         }

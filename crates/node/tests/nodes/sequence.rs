@@ -369,3 +369,58 @@ fn write_sets(cluster: &Cluster, first_slots: std::ops::RangeInclusive<Slot>) {
         store.epochs().keep(first_slot, &serde_json::to_vec(&file).unwrap(), 0).unwrap();
     }
 }
+
+/// The chain gives four nodes a set in which node 0 has every turn. It is then withdrawn at nodes 1 to 3.
+async fn withdraw_beside_node_0(cluster: &Cluster) -> (Vec<Node>, ValidatorSet) {
+    let set = Cluster::set(10, &cluster.validators).taking(swell_node::Turns::Listed(vec![0]));
+    for node in cluster.start().await {
+        node.set_validators(set.clone()).await.unwrap();
+        node.shutdown().await;
+    }
+    let withdraw = |at| {
+        for name in ["10.epoch", "10.given"] {
+            std::fs::remove_file(cluster.data_dir(at).join(name)).unwrap();
+        }
+        cluster.builder(at).slot(9).start().unwrap()
+    };
+    let peers = Vec::from_iter((1..4).map(withdraw));
+    ready(&peers).await;
+    (peers, set)
+}
+
+async fn replace_disk(cluster: &Cluster, at: usize) -> Node {
+    std::fs::remove_dir_all(cluster.data_dir(at)).unwrap();
+    let node = cluster.builder(at).slot(9).start().unwrap();
+    eventually(async || cluster.data_dir(at).join("10.taken").exists()).await;
+    node
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_disk_loses_a_chains_withdrawn_set_though_its_peers_have_new_disks() {
+    let cluster = Cluster::new(4);
+    let (mut peers, _) = withdraw_beside_node_0(&cluster).await;
+    for at in [2, 3] {
+        peers[at - 1].shutdown().await;
+        peers[at - 1] = replace_disk(&cluster, at).await;
+    }
+    let node = cluster.builder(0).slot(9).start().unwrap();
+    assert!(node.publish(10, block(1, 1000)).await.is_err(), "it signs in another's turn");
+    eventually(async || !cluster.data_dir(0).join("10.epoch").exists()).await;
+    node.shutdown().await;
+    let node = cluster.builder(0).slot(9).start().unwrap();
+    assert_eq!(known(&node).await, [0]);
+    assert_eq!(node.status().await.unwrap().store.fault, None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_set_that_is_given_after_a_withdrawal_outlasts_a_restart() {
+    let cluster = Cluster::new(4);
+    let (_peers, set) = withdraw_beside_node_0(&cluster).await;
+    let node = replace_disk(&cluster, 0).await;
+    node.set_validators(set).await.unwrap();
+    node.shutdown().await;
+    let node = cluster.builder(0).slot(9).start().unwrap();
+    node.ready().await.unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    assert!(cluster.data_dir(0).join("10.epoch").exists());
+}

@@ -194,3 +194,16 @@ fn known_issue_tls_key_on_ed448_is_taken() {
     openssl(&network, "req -x509 -newkey ed448 -noenc -subj /CN=a -keyout a.key -out a.crt");
     swell_node::http::Tls::load(&network.path("a.crt"), &network.path("a.key")).unwrap();
 }
+
+#[test]
+fn an_authority_on_p521_may_sign_with_any_hash() {
+    let network = Network::init(1, "--told-slots");
+    certify(&network, "ca", "-pkeyopt ec_paramgen_curve:P-521");
+    let status = format!("status --api https://localhost:{} {FULL}", network.port + 9);
+    for bits in [256, 384, 512] {
+        let signer = format!("-CA ca.crt -CAkey ca.key -sha{bits}");
+        certify(&network, "tls", &format!("{signer} -addext basicConstraints=CA:false"));
+        let _running = start(&network);
+        network.succeeds(&format!("{status} --ca-file ca.crt"));
+    }
+}

@@ -75,6 +75,11 @@ impl Membership {
         self.standing.withdrawn_set
     }
 
+    /// The first slot of the last set that honest peers have withdrawn, and that this node does not have.
+    pub fn withdrawn_elsewhere(&self) -> Option<Slot> {
+        self.standing.withdrawn_elsewhere
+    }
+
     fn may_be_in(&self, [first, last]: [Slot; 2], slot: Slot) -> bool {
         first <= slot && self.epoch_of(slot).is_none_or(|own| own.first_slot() < last)
     }

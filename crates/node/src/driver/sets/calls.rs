@@ -21,7 +21,8 @@ impl Driver {
 
     /// A set that peers have withdrawn, and that only this node's disk has brought back.
     fn withdrawn_set(&self) -> Option<Slot> {
-        self.swarm().live().members().withdrawn_set().filter(|&it| self.sets.is_left_out(it))
+        let (named, sets) = (self.swarm().live().members().withdrawn_set(), &self.sets);
+        named.filter(|it| sets.inherited.contains(it) && !sets.marks.retaken.contains(it))
     }
 
     /// True if a withdrawn set has left the disk, so that a restart is rid of it. There is no answer while
@@ -242,7 +243,12 @@ impl Driver {
         {
             tracing::warn!(slot, "dropping a validator set that peers have withdrawn");
             *state = State::Withdrawn { has_file: true };
+            self.sets.marks.given.remove(&slot);
+            self.sets.marks.taken.insert(slot);
         }
+        // The word of a withdrawal must outlast the disks that have seen it.
+        let learnt = self.swarm().live().members().withdrawn_elsewhere();
+        self.sets.marks.taken.extend(learnt.filter(|it| !self.sets.sequence.contains_key(it)));
         let sets = &self.sets;
         let is_unlisted = sets.unlisted.is_some();
         // What follows a guess may have expired long ago.

@@ -3,9 +3,10 @@
 use std::sync::{Arc, LazyLock};
 
 use p521::SecretKey;
-use p521::ecdsa::signature::{Signer as _, Verifier};
+use p521::ecdsa::signature::{Signer as _, hazmat::PrehashVerifier};
 use p521::ecdsa::{self, Signature, VerifyingKey};
 use p521::pkcs8::{DecodePrivateKey, EncodePublicKey};
+use ring::digest;
 use rustls::SignatureScheme::{self, ECDSA_NISTP521_SHA512};
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms};
 use rustls::pki_types::{
@@ -14,16 +15,22 @@ use rustls::pki_types::{
 };
 use rustls::sign::{Signer, SigningKey};
 
+/// A handshake uses the first. An authority may sign with any.
+static ADDED: &[&dyn SignatureVerificationAlgorithm] = &[
+    &Verification(&digest::SHA512, alg_id::ECDSA_SHA512),
+    &Verification(&digest::SHA384, alg_id::ECDSA_SHA384),
+    &Verification(&digest::SHA256, alg_id::ECDSA_SHA256),
+];
+
 /// The cryptography of the API and of its clients: ring's, and signatures on P-521.
 pub fn tls_provider() -> Arc<CryptoProvider> {
     static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
-        const ADDED: &[&dyn SignatureVerificationAlgorithm] = &[&Verification];
         #[allow(deprecated, reason = "it lacks post-quantum keys, which would take a library in C")]
         let mut provider = rustls::crypto::ring::default_provider();
         let WebPkiSupportedAlgorithms { all, mapping } = provider.signature_verification_algorithms;
         provider.signature_verification_algorithms = WebPkiSupportedAlgorithms {
             all: [all, ADDED].concat().leak(),
-            mapping: [mapping, &[(ECDSA_NISTP521_SHA512, ADDED)]].concat().leak(),
+            mapping: [mapping, &[(ECDSA_NISTP521_SHA512, &ADDED[..1])]].concat().leak(),
         };
         provider.into()
     });
@@ -68,7 +75,7 @@ impl Signer for Key {
 }
 
 #[derive(Debug)]
-struct Verification;
+struct Verification(&'static digest::Algorithm, AlgorithmIdentifier);
 
 impl SignatureVerificationAlgorithm for Verification {
     fn verify_signature(
@@ -77,7 +84,11 @@ impl SignatureVerificationAlgorithm for Verification {
         message: &[u8],
         signature: &[u8],
     ) -> Result<(), InvalidSignature> {
-        let verify = |key: VerifyingKey| key.verify(message, &Signature::from_der(signature)?);
+        // The crate refuses a short hash. Leading zeros do not change its value.
+        let hash = digest::digest(self.0, message);
+        let hash = [&[0; digest::SHA512_OUTPUT_LEN][hash.as_ref().len()..], hash.as_ref()].concat();
+        let verify =
+            |key: VerifyingKey| key.verify_prehash(&hash, &Signature::from_der(signature)?);
         VerifyingKey::from_sec1_bytes(public_key).and_then(verify).map_err(|_| InvalidSignature)
     }
 
@@ -86,6 +97,6 @@ impl SignatureVerificationAlgorithm for Verification {
     }
 
     fn signature_alg_id(&self) -> AlgorithmIdentifier {
-        alg_id::ECDSA_SHA512
+        self.1
     }
 }
