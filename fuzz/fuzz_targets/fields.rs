@@ -1,10 +1,11 @@
-//! Any bytes are refused, or are a control message, twin frame, claim or pin record that survives a round trip.
+//! Any bytes are refused, or are a control message, twin frame, claim, pin record or file of grants that survives a round trip.
 #![no_main]
 
 use std::fmt::Debug;
 
 use bytes::Bytes;
 use swell_fuzz::bytes_of;
+use swell_protocol::wire::grants::GrantFile;
 use swell_protocol::wire::signing::TwinFrame;
 use swell_protocol::wire::{Control, Field, Spare};
 use swell_protocol::{AnyCertificate, Claim, PinRecord};
@@ -24,6 +25,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     check::<Spare>(&bytes);
     check::<Claim>(&bytes);
     check::<PinRecord>(&bytes);
+    check::<GrantFile>(&bytes);
     let outline = AnyCertificate::outline(bytes.clone());
     if let Ok(certificate) = AnyCertificate::read(&mut bytes.clone()) {
         let receipts = match &certificate {
