@@ -1,4 +1,4 @@
-//! Whatever its files hold, the store opens, gives nothing wrong, and takes new custody.
+//! While any file shows its owner, the store opens, gives nothing wrong, and takes new custody.
 #![no_main]
 
 // The lab's own disk, without the minutes that it takes to instrument the rest of the lab.
@@ -16,7 +16,7 @@ use rig::Store;
 use swell_fuzz::{BLOCKS, CHAIN, Edit, KEYS, edited};
 use swell_protocol::custody::DiskJob;
 use swell_protocol::{PinRecord, Term, ToSave};
-use swell_store::{Disk, Options};
+use swell_store::{Disk, OpenError, Options};
 
 #[derive(arbitrary::Arbitrary, Debug)]
 enum Damage {
@@ -65,6 +65,10 @@ fn contents(disk: &MemoryDisk, name: &str) -> Vec<u8> {
     bytes
 }
 
+fn files(disk: &MemoryDisk) -> Vec<(String, Vec<u8>)> {
+    disk.list().unwrap().into_iter().map(|name| (name.clone(), contents(disk, &name))).collect()
+}
+
 fn reseal(name: &str, bytes: &mut Vec<u8>, at: usize, edits: &[Edit]) -> Option<()> {
     let len = u32::from_le_bytes(*bytes.get(at + 4..)?.first_chunk()?) as usize;
     let payload = edited(bytes.get(at + 8..at + 8 + len)?, edits);
@@ -105,7 +109,17 @@ libfuzzer_sys::fuzz_target!(|damage: Vec<(u8, Damage)>| {
         disk.create(name(nth)).unwrap().write_at(0, &bytes).unwrap();
     }
 
-    let store = open(&disk);
+    let before = files(&disk);
+    let store = match Store::open(Arc::new(disk.clone()), &CHAIN, &KEYS[0], Options::default()) {
+        // A whole frame in the wrong place looks like another key's. One sound file that shows the owner outweighs it.
+        Err(OpenError::OtherSeal) => {
+            let shows_owner =
+                |name: &str| ["identity", "guard"].contains(&name) || name.ends_with(".custody");
+            assert!(!files(&PRISTINE).iter().any(|it| shows_owner(&it.0) && before.contains(it)));
+            return assert!(files(&disk) == before, "a refused directory has changed");
+        }
+        opened => opened.unwrap(),
+    };
     let ledger = store.heard().ledger.clone();
     for (root, held) in ledger {
         let first = held.chunks.iter().next().unwrap_or(0);

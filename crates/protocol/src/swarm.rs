@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use swell_types::seam::{Command, Report};
 use swell_types::wire::{Packet, Run};
-use swell_types::{Config, Epoch, PeerId, Slot, Time};
+use swell_types::{Config, Epoch, PeerId, RETAINED_SLOTS, Slot, Time};
 
 use crate::custody::{self, Custody, DiskJob, DiskNews};
 use crate::live::{self, Live};
@@ -142,8 +142,13 @@ impl Swarm {
     fn on_signer_output(&mut self, output: signing::Output) {
         match output {
             signing::Output::Live(command) => {
-                if let Command::Header { header, .. } = &command {
-                    self.custody.on_header(self.now, self.live.members(), **header);
+                // A witness's record outlasts the block. Beyond the shortest retention, only lists show what is owed.
+                let members = self.live.members();
+                let oldest = members.calendar().before(members.slot(), RETAINED_SLOTS);
+                if let Command::Header { header, .. } = &command
+                    && (oldest..=*members.live_slots().end()).contains(&header.slot)
+                {
+                    self.custody.on_header(self.now, members, **header);
                 }
                 self.live.obey(self.now, command);
             }

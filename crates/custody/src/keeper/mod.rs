@@ -17,6 +17,7 @@
 //! | `downtime` | the blocks that a restarted node has never confirmed |
 //! | `lists` | answering and reading lists |
 //! | `judging` | which listed blocks are kept |
+//! | `admission` | whether validators will admit this node for a whole retention |
 //! | `supplies` | this node's pins and their records |
 //! | `recording` | the records of other validators' pins |
 //! | `handover` | this node's drain |
@@ -26,6 +27,7 @@
 //! | `spares` | the blocks of a process on standby |
 //! | `queries` | what others may ask |
 
+mod admission;
 mod challenges;
 mod dating;
 mod downtime;
@@ -56,6 +58,7 @@ use swell_types::wire::lookup::Lookup;
 use swell_types::wire::repair::Repair;
 use swell_types::{Config, Membership, PeerId, PublicKey, Slot, Time};
 
+use self::admission::Admission;
 use self::dating::Dating;
 use self::downtime::Downtime;
 use self::expiry::Expiry;
@@ -102,6 +105,7 @@ pub struct Keeper {
 
     /// The pins that take room: all but those of blocks that had just been published. Each has the slot of its supply.
     supplied: BTreeMap<Root, Slot>,
+    admission: Admission,
     on_trust: OnTrust,
     outbox: Outbox,
     records: Records,
@@ -135,6 +139,7 @@ impl Keeper {
             repairing: Repairing::new(config, members, now),
 
             supplied: BTreeMap::new(),
+            admission: Admission::default(),
             on_trust: OnTrust::default(),
             outbox: Outbox::new(u32::from_le_bytes(*session.first_chunk().expect("32 bytes"))),
             records: Records::new(members.key()),
@@ -167,6 +172,7 @@ impl Keeper {
                 self.tick_saving(cx);
                 self.tick_repair(cx);
                 self.tick_downtime(cx);
+                self.tick_admission(cx);
                 self.tick_pins(cx);
                 self.tick_letters(cx);
                 self.tick_drain(cx);
@@ -231,6 +237,8 @@ impl Keeper {
             Repair::Relayed { letter, signature } => self.on_letter(cx, peer, letter, *signature),
             Repair::Challenge { root, chunks } => self.on_challenge(cx, peer, *root, chunks),
             Repair::Shown { root, digest } => self.on_shown(cx, peer, *root, *digest),
+            Repair::AskMember => Self::on_ask_member(cx, peer),
+            Repair::Member { slot } => self.on_member(cx, peer, *slot),
             Repair::Check { root } => self.on_check(cx, peer, *root),
             Repair::Holds { root, seen_in } => self.on_holds(cx, peer, *root, *seen_in),
             Repair::Offer { nonce, blocks } => self.on_offer(cx, peer, *nonce, &blocks.0),

@@ -362,9 +362,11 @@ impl Keeper {
     fn probe_disk(&mut self, cx: &mut Cx) {
         let is_saved = |entry: &&Entry| !entry.held().is_empty() && !entry.has_unsaved_claims();
         let saved = self.ledger.entries().find(is_saved).map(|entry| entry.commitment);
-        if let Some(commitment) = saved {
-            self.write(cx, commitment, (&Source::Pieces(Pieces::default()), IndexSet::EMPTY), None);
-        }
+        // A save must name a root, so a node with no block names one that no chain has.
+        let commitment = saved.unwrap_or_else(|| {
+            swell_codec::encode("swell 1 probe".into()).expect("it is short").commitment()
+        });
+        self.write(cx, commitment, (&Source::Pieces(Pieces::default()), IndexSet::EMPTY), None);
     }
 
     /// Tells the live path what it can read of a root, if that has changed.

@@ -9,7 +9,7 @@ use swell_types::quorum;
 use swell_types::seam::Command;
 use swell_types::{Claim, ClaimKey, FollowerId, PeerId, PinRecord, PublicKey, Slot, Term, Timing};
 
-use super::handover::lacks_set_of;
+use super::admission::is_admitted_for;
 use super::repairing::Round;
 use super::{Keeper, validator_key};
 use crate::Output;
@@ -48,33 +48,6 @@ pub enum SupplyError {
     LacksSet,
 }
 
-/// True if validators will admit this node for as long as a block of `slot` is retained, so that they can fetch it.
-/// That takes a set which has this node, and does not expire sooner.
-pub(super) fn is_admitted_for(cx: &Cx, slot: Slot) -> bool {
-    let calendar = cx.members.calendar();
-    let oldest = cx.members.epoch_of(calendar.before(slot, calendar.kept() - calendar.retained()));
-    let first = oldest.map_or(0, |epoch| epoch.first_slot());
-    let mut lasting = cx.members.epochs().iter().rev().take_while(|it| it.first_slot() >= first);
-    lasting.any(|epoch| epoch.find(&cx.members.key()).is_some())
-}
-
-/// True if validators will stop admitting this node within a retention. After a restart its sets may be gone, and
-/// only its signing record tells it from a node that has yet to join.
-fn has_left(cx: &Cx, named: Slot) -> bool {
-    let was_validator = cx.members.me().is_some() || cx.config.last_recorded.is_some();
-    !cx.is_follower() && was_validator && !is_admitted_for(cx, cx.frontier().max(named))
-}
-
-/// True if this validator has left by `slot`, unless it is in a set that it lacks.
-fn may_have_left(cx: &Cx, slot: Slot) -> bool {
-    let (members, calendar) = (cx.members, cx.members.calendar());
-    let slots = [slot, calendar.before(slot, calendar.kept() - calendar.retained())];
-    !cx.is_follower()
-        && members.me().is_some()
-        && slots.into_iter().all(|slot| lacks_set_of(cx, slot))
-        && members.epoch_of(slot).is_some()
-}
-
 fn supplied_room(cx: &Cx) -> u64 {
     (SUPPLIED_PER_SLOT * cx.members.calendar().retained()).min(MAX_SUPPLIED)
 }
@@ -106,10 +79,10 @@ impl Keeper {
         let pinned_in = supply.slot.max(if takes_room { cx.frontier() } else { cx.members.slot() });
         if self.drain.is_on() {
             self.refuse_supply(cx, supply, SupplyError::Draining);
-        } else if has_left(cx, supply.slot) && supply.askers.is_empty() {
-            self.refuse_supply(cx, supply, SupplyError::LeftSet);
-        } else if may_have_left(cx, pinned_in) && supply.askers.is_empty() {
-            self.refuse_supply(cx, supply, SupplyError::LacksSet);
+        } else if let Err(error) = self.check_admission(cx, pinned_in)
+            && supply.askers.is_empty()
+        {
+            self.refuse_supply(cx, supply, error);
         } else if is_new && !self.has_room(cx, &supply.askers) {
             self.refuse_supply(cx, supply, SupplyError::NoRoom);
         } else {

@@ -12,10 +12,11 @@ use swell_types::wire::List;
 use swell_types::wire::repair::{ROOTS_PER_MESSAGE, Repair, confirmation};
 use swell_types::{Claim, ClaimKey, PeerId, PublicKey, Term, Time};
 
+use super::admission::is_admitted_for;
 use super::challenges::Challenge;
 use super::handover::{last_slot_kept, may_lack_set};
 use super::saving::{AfterLook, Reader};
-use super::supplies::{is_admitted_for, least_weight, weight};
+use super::supplies::{least_weight, weight};
 use super::{Keeper, validator_key};
 use crate::cx::Cx;
 use crate::drain::{NO_TERM, Nonce};

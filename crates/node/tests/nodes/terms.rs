@@ -107,6 +107,32 @@ async fn a_raised_retention_leaves_a_deleted_block_expired() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_witness_brings_no_deleted_header_back_after_a_raised_retention() {
+    let cluster = Cluster::new(3);
+    let start =
+        |slots| [0, 1, 2].map(|it| cluster.builder(it).retained_slots(slots).start().unwrap());
+    let nodes = start(100);
+    saved(&nodes, 5000).await;
+    for slot in 1..=130 {
+        advance(&nodes, slot).await;
+    }
+    for node in &nodes {
+        eventually(async || node.status().await.unwrap().store.custody_bytes == 0).await;
+    }
+    for node in &nodes {
+        node.shutdown().await;
+    }
+    let nodes = start(2000);
+    advance(&nodes, 130).await;
+    ready(&nodes).await;
+    // A node signs only once it has heard its witnesses.
+    let turn = nodes[0].status().await.unwrap().next_turn.unwrap();
+    advance(&nodes, turn).await;
+    nodes[0].publish(turn, block(1, 5000)).await.unwrap();
+    assert_eq!(listed(&nodes[0]).await, None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_slot_whose_blocks_repair_no_longer_takes_has_expired() {
     let cluster = Cluster::new(4);
     let start = |index| cluster.builder(index).retained_slots(100).start().unwrap();

@@ -248,6 +248,10 @@ wire_enum! {
         21 => Challenge { root: Root, chunks: crate::IndexSet },
         /// The answer to `Challenge`: a hash of the sender's key and those chunks.
         22 => Shown { root: Root, digest: [u8; 32] },
+        /// The sender lacks the validator set in force, and asks whether it is in it.
+        23 => AskMember,
+        /// The answer, if it is yes: the receiver is in the sender's set for this live slot.
+        24 => Member { slot: Slot },
     }
 }
 

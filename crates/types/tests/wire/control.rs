@@ -106,6 +106,8 @@ fn repairs(header: Header) -> Vec<(&'static str, Control)> {
         ("Repair::Relayed", Repair::Relayed { letter: Box::new(letter), signature }),
         ("Repair::Challenge", Repair::Challenge { root, chunks: (2..5).into() }),
         ("Repair::Shown", Repair::Shown { root, digest: [7; 32] }),
+        ("Repair::AskMember", Repair::AskMember),
+        ("Repair::Member", Repair::Member { slot: 7 }),
         ("Repair::Check", Repair::Check { root }),
         ("Repair::Holds", Repair::Holds { root, seen_in: Some(7) }),
         ("Repair::Offer", Repair::Offer { nonce, blocks: List(vec![(header.commitment, term)]) }),

@@ -300,3 +300,32 @@ fn a_block_that_a_jump_has_just_expired_is_not_fetched_again() {
         assert!(!net.run_until(5, |net| net.keeper(1).fetch_count() > 0), "{heights}");
     }
 }
+
+#[test]
+fn a_node_with_no_block_tries_its_disk_again_after_a_failed_supply() {
+    let mut net = Net::new(1, 0, by_default);
+    let root = net.block(100);
+    net.nodes[0].disk.is_full = true;
+    net.supply(0, root).unwrap_err();
+    net.nodes[0].disk.is_full = false;
+    net.run(2);
+    assert!(!net.keeper(0).saving.writes.has_failed(net.now));
+}
+
+#[test]
+fn a_proposer_that_loses_its_disk_with_a_block_half_sent_is_soon_ready() {
+    for count in [4, 16, 100] {
+        let mut net = Net::new(count, 0, by_default);
+        let root = published(&mut net, 0..count);
+        for node in 0..count {
+            net.stop(node);
+            let chunk = node as u32 % 16;
+            net.nodes[node].disk.roots.get_mut(&root).unwrap().0 = (chunk..chunk + 1).into();
+        }
+        (1..count).for_each(|node| net.start(node));
+        net.wipe(0);
+        let began = net.now;
+        net.wait_until_ready(0);
+        assert!((net.now - began).as_secs() < 15, "{count}: {:?}", net.now - began);
+    }
+}

@@ -592,6 +592,9 @@ impl Net {
         let disk = &mut self.nodes[node].disk;
         let news = match job {
             DiskJob::Save(save) if disk.is_full => DiskNews::Saved(save.id, Err(DiskError)),
+            DiskJob::Save(save) if save.claims.is_empty() && save.chunks.indexes().is_empty() => {
+                DiskNews::Saved(save.id, Ok(()))
+            }
             DiskJob::Save(save) => {
                 let (chunks, claims) = disk.roots.entry(save.commitment.root()).or_default();
                 chunks.add_all(&save.chunks.indexes());

@@ -61,7 +61,7 @@ fn a_pin_counts_from_the_slot_of_a_leader_that_returns_after_a_restart() {
 }
 
 #[test]
-fn a_validator_that_lacks_the_set_of_its_slot_confirms_no_supply_until_it_has_it() {
+fn a_validator_that_lacks_the_set_of_its_slot_confirms_no_supply_unless_it_is_in_it() {
     for (does_first_end, unaware, stays) in
         [(true, 0..5, false), (false, 4..5, false), (true, 4..5, true)]
     {
@@ -75,7 +75,7 @@ fn a_validator_that_lacks_the_set_of_its_slot_confirms_no_supply_until_it_has_it
         net.advance(60);
         net.run(10);
         let root = net.block(100);
-        assert!(net.supply(4, root).is_err(), "{does_first_end}");
+        assert_eq!(net.supply(4, root).is_ok(), stays, "{does_first_end}");
         net.call(4, |custody, now, members| {
             members.add_epoch(&late);
             custody.on_chain(now, members);
@@ -95,6 +95,21 @@ fn a_validator_that_lags_behind_a_set_that_it_lacks_takes_only_the_blocks_of_its
     net.run(10);
     assert_eq!(net.supply(4, other), Err(SupplyError::LacksSet));
     assert_eq!(net.supply(4, live), Ok(()));
+}
+
+#[test]
+fn a_validator_that_replays_takes_supplies_if_its_peers_have_it_in_their_set() {
+    for between in [0..5, 0..4] {
+        let mut net = Net::new(5, 0, only_slots_count);
+        net.replace_sets(&[(0, 0..5), (20, between), (40, 0..5)], false);
+        net.advance(30);
+        net.sets.pop();
+        net.restart(4);
+        (0..4).for_each(|node| net.tell(node, 99));
+        net.run(10);
+        let root = net.block(100);
+        assert_eq!(net.supply(4, root), Ok(()));
+    }
 }
 
 #[test]

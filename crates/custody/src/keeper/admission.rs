@@ -1,0 +1,100 @@
+//! Says whether validators will admit this node for a block's whole retention, so that they can fetch it here.
+//!
+//! That takes a set which has this node, and does not expire sooner. A node that lacks the set in force, as while its
+//! chain replays, asks its peers whether it is a member.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use swell_types::quorum;
+use swell_types::wire::repair::Repair;
+use swell_types::{IndexSet, PeerId, Slot, Time};
+
+use super::handover::lacks_set_of;
+use super::{Keeper, SupplyError, validator_key};
+use crate::cx::Cx;
+
+/// An answer is for the last live slot, so it outlasts this pause.
+const ASK_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Admission {
+    /// The slot in whose set each linked peer has last said that it has this node.
+    member_in: BTreeMap<PeerId, Slot>,
+    ask_at: Time,
+}
+
+/// The earliest slot whose set outlasts the promise for a block of `slot`.
+fn lasting_from(cx: &Cx, slot: Slot) -> Slot {
+    let calendar = cx.members.calendar();
+    calendar.before(slot, calendar.kept() - calendar.retained())
+}
+
+/// True if this node's own sets admit it for as long as a block of `slot` is retained.
+pub(super) fn is_admitted_for(cx: &Cx, slot: Slot) -> bool {
+    let first = cx.members.epoch_of(lasting_from(cx, slot)).map_or(0, |epoch| epoch.first_slot());
+    let mut lasting = cx.members.epochs().iter().rev().take_while(|it| it.first_slot() >= first);
+    lasting.any(|epoch| epoch.find(&cx.members.key()).is_some())
+}
+
+impl Keeper {
+    /// Why a pin that counts from this slot would be out of the validators' reach, or might be.
+    pub(super) fn check_admission(&self, cx: &Cx, slot: Slot) -> Result<(), SupplyError> {
+        let members = cx.members;
+        // After a restart its sets may be gone, and only its signing record tells a leaver from a joiner.
+        let was_validator = members.me().is_some() || cx.config.last_recorded.is_some();
+        let lacks_sets = members.me().is_some()
+            && members.epoch_of(slot).is_some()
+            && [slot, lasting_from(cx, slot)].into_iter().all(|slot| lacks_set_of(cx, slot));
+        let latest = slot.max(cx.frontier());
+        match () {
+            _ if cx.is_follower() || self.is_member_at_peers(cx, lasting_from(cx, latest)) => {
+                Ok(())
+            }
+            _ if was_validator && !is_admitted_for(cx, latest) => Err(SupplyError::LeftSet),
+            _ if lacks_sets => Err(SupplyError::LacksSet),
+            _ => Ok(()),
+        }
+    }
+
+    /// True if an honest peer has this node in the set of this slot or a later one. A node that links to only a part of
+    /// its set goes by most of its links.
+    fn is_member_at_peers(&self, cx: &Cx, slot: Slot) -> bool {
+        let said = self.admission.member_in.iter().filter(|(_, said)| **said >= slot);
+        let peers = IndexSet::from_iter(said.map(|(peer, _)| peer.0));
+        let has_few_links = quorum::is_large(cx.quorum.epoch()) || cx.members.is_out_of_reach();
+        cx.quorum.includes_honest(&peers)
+            || cx
+                .quorum
+                .weight(&peers)
+                .without(cx.quorum.epoch(), cx.members.me())
+                .is_supermajority()
+            || (has_few_links && 2 * peers.len() as usize > cx.live_peers().count())
+    }
+
+    pub(super) fn tick_admission(&mut self, cx: &mut Cx) {
+        self.admission.member_in.retain(|&peer, _| cx.is_live(peer));
+        if cx.now >= self.admission.ask_at && !cx.is_follower() && lacks_set_of(cx, cx.frontier()) {
+            let peers = Vec::from_iter(cx.live_peers());
+            self.admission.ask_at = cx.now + ASK_EVERY;
+            peers.into_iter().for_each(|peer| _ = cx.request(peer, Repair::AskMember));
+        }
+    }
+
+    pub(super) fn on_ask_member(cx: &mut Cx, peer: PeerId) {
+        let Some(key) = validator_key(cx, peer) else { return };
+        let is_member = |&slot: &Slot| {
+            !lacks_set_of(cx, slot)
+                && cx.members.epoch_of(slot).is_some_and(|set| set.find(&key).is_some())
+        };
+        if let Some(slot) =
+            [*cx.members.live_slots().end(), cx.members.slot()].into_iter().find(is_member)
+        {
+            cx.answer(peer, Repair::Member { slot });
+        }
+    }
+
+    pub(super) fn on_member(&mut self, cx: &Cx, peer: PeerId, slot: Slot) {
+        self.admission.member_in.extend(validator_key(cx, peer).map(|_| (peer, slot)));
+    }
+}
