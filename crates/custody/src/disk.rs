@@ -22,6 +22,8 @@ pub enum DiskJob {
     Draining(bool),
     /// Keep the highest slot that the chain is known to have reached. It needs no sync.
     Reached(Slot),
+    /// Note that peers have deleted the published blocks of the slots before this one. This needs no sync.
+    DeletedBefore(Slot),
     /// Note the slot in which this disk began empty, or that it has recovered. This needs no sync.
     Emptied(Option<Slot>),
     /// Keep these records of other validators' pins, each with its owner.

@@ -150,7 +150,8 @@ impl Node {
     /// If it gives [`Error::TooManySupplied`] or [`Error::NotSaved`], the block is not kept, but the peers
     /// that wanted it are served from memory all the same. So go on supplying.
     /// A validator that has left the set gives [`Error::LeftSet`], unless the block was wanted. One that lacks
-    /// the set of its slot gives [`Error::CatchingUp`] likewise. So does one that has lost its peers for 5 s,
+    /// the set of its slot gives [`Error::CatchingUp`] likewise, until peers say that it is in it.
+    /// So does one that has lost its peers for 5 s,
     /// unless it has two thirds of the stake, or another has just published the block. It keeps the block all the same.
     ///
     /// [`Event::Wanted`]: crate::Event::Wanted

@@ -76,6 +76,11 @@ impl Store {
                 jobs.has_ticked = true;
                 return Some(Queue::Write);
             }
+            DiskJob::DeletedBefore(slot) => {
+                let slots = &mut locked(&self.hints).slots;
+                slots.deleted_before = slots.deleted_before.max(slot);
+                return Some(Queue::Write);
+            }
             DiskJob::Emptied(slot) => {
                 locked(&self.hints).slots.emptied_in = slot;
                 return Some(Queue::Write);

@@ -6,7 +6,7 @@
 //! their slots are no longer [in doubt](super::doubts).
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
@@ -21,7 +21,7 @@ use super::{DIAL_PATIENCE_AFTER_LOSS, LIST_PATIENCE, PAUSE, Repairing, Round};
 use crate::cx::{Cx, Env, LINGER};
 use crate::keeper::Keeper;
 use crate::ledger::Blocks;
-use crate::{Subject, links};
+use crate::{DiskJob, Subject, links};
 
 /// After this long without a tick, the node has yet to read what its peers have sent meanwhile.
 const STALL: Duration = Duration::from_secs(1);
@@ -47,8 +47,10 @@ pub struct Knowledge {
     was_ahead: bool,
     pub attendance: Attendance,
     pub doubts: Doubts,
-    /// Honest peers have deleted earlier slots under a shorter retention.
+    /// A follower's upstreams have deleted earlier slots under a shorter retention.
     deleted_before: Slot,
+    /// A quorum without this node has deleted no slot from this one on, so its own deletions hide no block there.
+    kept_from: Option<Slot>,
     /// Since the last outage, honest peers have listed the blocks of every slot from this one on.
     listed_from: Option<Slot>,
     running: Option<Check>,
@@ -278,7 +280,8 @@ impl Keeper {
 
     /// Earlier slots have been deleted, here or at honest peers, perhaps under a shorter retention.
     pub(in crate::keeper) fn deleted_before(&self) -> Slot {
-        self.expiry.deleted_before.max(self.repairing.knowledge.deleted_before)
+        let Knowledge { deleted_before, kept_from, .. } = self.repairing.knowledge;
+        self.expiry.deleted_before.min(kept_from.unwrap_or(Slot::MAX)).max(deleted_before)
     }
 
     fn first_owed(&self) -> Slot {
@@ -345,7 +348,7 @@ impl Keeper {
         let last_set = members.epochs().last().filter(|_| members.epochs().len() > 1);
         let is_changing =
             last_set.is_some_and(|set| members.slot() < set.first_slot().max(closing_slot(cx)));
-        // Validators repeat nothing that they have from each other.
+        // A validator's word counts towards a quorum, so it is of its own disk.
         let deleted =
             if is_for_follower { self.deleted_before() } else { self.expiry.deleted_before };
         Coverage {
@@ -434,15 +437,29 @@ impl Keeper {
     }
 
     /// A list says nothing of the slots that its sender has deleted, though a longer retention may have them again.
-    fn follow_deletions(&mut self, cx: &Env) {
+    /// A validator stores what an honest peer has deleted, since all the disks that did so may be replaced.
+    fn follow_deletions(&mut self, cx: &mut Cx) {
         let own = cx.members.me().map(|me| (me, Reverse(self.first_owed())));
         let Repairing { blocks, knowledge, .. } = &mut self.repairing;
         let deleted = blocks.since(Time::ZERO).map(|(peer, list)| (peer, list.deleted_before));
-        let honest = match cx.is_follower() {
-            true => deleted.map(|it| it.1).min(),
-            false => quorum::honest_max(cx.quorum.epoch(), deleted.filter(|it| it.1 > 0)),
-        };
-        knowledge.deleted_before = honest.unwrap_or(0);
+        if cx.is_follower() {
+            knowledge.deleted_before = deleted.map(|it| it.1).min().unwrap_or(0);
+        } else {
+            // A peer that names no slot has a new disk, or still has the shorter retention.
+            let (epoch, deleted) =
+                (cx.quorum.epoch(), Vec::from_iter(deleted.filter(|it| it.1 > 0)));
+            let is_kept_from = |slot: &Slot| {
+                Weight::of(epoch, deleted.iter().filter(|it| it.1 <= *slot).map(|it| it.0))
+                    .is_quorum()
+            };
+            let slots = BTreeSet::from_iter(deleted.iter().map(|it| it.1));
+            knowledge.kept_from = slots.into_iter().find(is_kept_from);
+            let honest = quorum::honest_max(epoch, deleted).unwrap_or(0);
+            if honest > self.expiry.deleted_before {
+                self.expiry.deleted_before = honest;
+                cx.disk(DiskJob::DeletedBefore(honest));
+            }
+        }
         let lists = blocks.since(knowledge.outage_at);
         let owed = lists.filter_map(|(peer, list)| Some((peer, Reverse(list.owed_from?))));
         let honest = match cx.is_follower() {

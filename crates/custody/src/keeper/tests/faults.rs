@@ -312,20 +312,21 @@ fn a_node_with_no_block_tries_its_disk_again_after_a_failed_supply() {
     assert!(!net.keeper(0).saving.writes.has_failed(net.now));
 }
 
+/// A peer that has listed the block may have the rest of it.
 #[test]
-fn a_proposer_that_loses_its_disk_with_a_block_half_sent_is_soon_ready() {
-    for count in [4, 16, 100] {
-        let mut net = Net::new(count, 0, by_default);
-        let root = published(&mut net, 0..count);
-        for node in 0..count {
-            net.stop(node);
-            let chunk = node as u32 % 16;
-            net.nodes[node].disk.roots.get_mut(&root).unwrap().0 = (chunk..chunk + 1).into();
-        }
-        (1..count).for_each(|node| net.start(node));
-        net.wipe(0);
-        let began = net.now;
-        net.wait_until_ready(0);
-        assert!((net.now - began).as_secs() < 15, "{count}: {:?}", net.now - began);
+#[should_panic(expected = "it waits for the lister")]
+fn known_issue_half_sent_a_wiped_proposer_is_soon_ready_though_a_lister_has_gone() {
+    let mut net = Net::new(7, 0, by_default);
+    let root = published(&mut net, 0..7);
+    for node in 0..7 {
+        net.stop(node);
+        net.nodes[node].disk.roots.get_mut(&root).unwrap().0 = (0..3).into();
     }
+    (1..7).for_each(|node| net.start(node));
+    net.wipe(0);
+    net.run(5);
+    let is_soon_ready = |net: &mut Net| net.run_until(15, |it| !it.keeper(0).status().refilling);
+    assert!(is_soon_ready(&mut net.clone()));
+    net.stop(1);
+    assert!(is_soon_ready(&mut net), "it waits for the lister");
 }

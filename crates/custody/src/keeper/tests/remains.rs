@@ -102,6 +102,26 @@ fn a_deleted_slot_is_expired_at_a_sole_validator_that_has_not_been_told_a_slot()
 }
 
 #[test]
+fn nodes_agree_on_what_was_deleted_before_a_raised_retention_and_new_disks_learn_it() {
+    for wipes in [0, 4] {
+        let mut net = Net::new(4, 0, |config| config.retained_slots = Some(1000));
+        net.advance(300);
+        for (node, slot) in [30, 60, 90, 120].into_iter().enumerate() {
+            net.input(node, Input::Disk(DiskNews::DeletedBefore(slot)));
+        }
+        net.run(30);
+        for node in 0..wipes {
+            net.wipe(node);
+            net.wait_until_ready(node);
+        }
+        net.run(30);
+        for node in 0..4 {
+            assert!(is_expired(&net, node, 89) && !is_expired(&net, node, 90), "{node}, {wipes}");
+        }
+    }
+}
+
+#[test]
 fn a_standby_shares_its_upload_ceiling_among_its_peers() {
     const CEILING: usize = 250_000;
     let mut net = Net::new(4, 0, |config| config.max_up = Some(CEILING as f64));

@@ -164,6 +164,20 @@ fn a_leaver_is_admitted_while_it_owes_an_earlier_supply() {
 }
 
 #[test]
+#[should_panic(expected = "nothing shows that the leaver owes a block")]
+fn known_issue_k18_a_new_disk_admits_a_leaver_that_owes_an_earlier_supply() {
+    let mut net = Net::new(4, 0, long);
+    net.replace_sets(&[(0, 0..4), (20, 0..3)], false);
+    supplied(&mut net, [3]);
+    lower(&mut net, only_slots_count);
+    live(&mut net, 200);
+    net.wipe(0);
+    net.wait_until_ready(0);
+    net.run(30);
+    assert!(net.nodes[0].admits_from.is_some(), "nothing shows that the leaver owes a block");
+}
+
+#[test]
 fn peers_that_would_keep_a_block_for_its_whole_term_confirm_it() {
     let histories: [&[fn(&mut Config)]; 2] = [&[long, only_slots_count, long], &[by_default, long]];
     for settings in histories {

@@ -174,3 +174,15 @@ fn known_issue_untold_supply_a_pin_counts_from_a_slot_that_no_node_was_told() {
     walk(&mut net, untold_slots + 99);
     assert!(!net.listing(0, root).unwrap().chunks.is_empty(), "it has counted from slot 1");
 }
+
+#[test]
+#[should_panic(expected = "it has counted from slot 1")]
+fn known_issue_untold_supply_so_does_a_fetched_block() {
+    let (mut net, untold_slots) = (Net::new(4, 0, only_slots_count), 12);
+    let root = supplied(&mut net, [1]);
+    net.input(0, Input::Fetch(root, net.now + std::time::Duration::from_secs(5)));
+    assert!(net.run_until(5, |net| net.hold([0], root)));
+    net.run(20);
+    walk(&mut net, untold_slots + 99);
+    assert!(!net.listing(0, root).unwrap().chunks.is_empty(), "it has counted from slot 1");
+}
