@@ -37,11 +37,11 @@ Test: `known_issue_w9_memory_…`.
 ## A retention that is lowered at the upgrade itself
 
 Formats 3 and 4 store no retention. A young directory is the same under 100 slots and under 20,000, so the start that migrates it cannot tell which was promised.
-Assuming the longest would keep every upgraded node's blocks for 20,000 slots, and hold up its drain for as long. So that start's retention counts, unless [a block has outlived it](bugs/bug-L65-a-retention-lowered-at-the-upgrade.md). A mark keeps the result for later starts.
+Assuming the longest would keep every upgraded node's blocks for 20,000 slots, and hold up its drain for as long. So that start's retention counts, and a mark keeps it for later starts. [Inferring it from the directory's blocks](bugs/bug-L65-a-retention-lowered-at-the-upgrade.md) failed.
 
 ## Two drains that wait
 
 Neither loses anything, and both end when the blocks expire.
 
-- **A half-sent block, while a validator is down.** That validator may have the other chunks, so this node's may be needed. Peers confirm only whole blocks. Handing over a part would need a new kind of claim, and we have not tried it. Test: `known_issue_half_sent_…`.
+- **A half-sent block, while a validator is down.** That validator may have the other chunks, so this node's may be needed. Peers confirm only whole blocks. Handing over a part would need a new kind of claim, and we have not tried it. Test: `known_issue_half_sent_a_drain_…`.
 - **Over about a thousand of the largest blocks, on one key's word.** A peer cannot tell such a drain from a liar who fills its disk, so some limit must refuse it. Test: `known_issue_gathered_…`.

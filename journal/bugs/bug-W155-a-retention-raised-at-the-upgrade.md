@@ -1,4 +1,4 @@
-# W155: a retention that was raised at the upgrade denied expired blocks
+# W155: a retention that is raised at the upgrade denies expired blocks (open)
 
 **Found by** the test of operators' procedures.
 
@@ -6,8 +6,6 @@
 
 **Cause.** Earlier formats do not store which slots they have deleted.
 
-**Fix.** If the directory has tombstones, the migration takes the slots before its oldest block for deleted.
+**Why it is open.** We tried taking the slots before the oldest published block for deleted. A plain upgrade then called retained slots expired (W168), so we undid it.
 
-**Test.** `a_migration_notes_which_slots_have_been_deleted`.
-
-**Cost.** Empty slots just before that block are called expired once they are 100 slots old.
+**Test.** Its script, which is expected to fail.

@@ -9,13 +9,13 @@ use std::sync::Arc;
 
 use swell_codec::{Chunk, Root};
 use swell_protocol::custody::{DiskNews, Promise};
-use swell_protocol::{Claim, ClaimKey, IndexSet};
+use swell_protocol::{ClaimKey, IndexSet};
 
 use self::entry::StoredClaim;
 pub(crate) use self::entry::{Entry, Origin, Part};
 pub(crate) use self::segments::{Known, Segments, State};
 pub(crate) use self::space::Move;
-use crate::ages::{Ages, Stamp};
+use crate::ages::Ages;
 use crate::batch::Reading;
 use crate::disk::File;
 use crate::manifest::Manifest;
@@ -42,8 +42,6 @@ pub(crate) struct Index {
     /// True once a claim with no retention has been found, and the [retention](crate::retention) of such claims.
     pub has_old_claims: bool,
     pub old_promise: Promise,
-    /// True while the directory has no mark of that retention.
-    pub is_mark_due: bool,
 }
 
 impl Index {
@@ -111,18 +109,6 @@ impl Index {
     pub fn promise(&self, root: Root, key: ClaimKey) -> Promise {
         let stored = self.get(root).and_then(|entry| entry.claims.get(&key));
         stored.map(|stored| stored.stamp.promise_or(self.old_promise)).unwrap_or_default()
-    }
-
-    /// The claims of each root that only an earlier format has saved.
-    pub fn old_claims(&self) -> impl Iterator<Item = Vec<(&Claim, Stamp)>> {
-        let roots =
-            self.kept().map(|it| Vec::from_iter(it.all_claims().map(|it| (&it.claim, it.stamp))));
-        roots.filter(|claims| claims.iter().all(|(_, stamp)| stamp.promise == Promise::default()))
-    }
-
-    /// Has every root reported again.
-    pub fn report_again(&mut self) {
-        self.found.extend(self.entries.keys());
     }
 
     /// Must follow any change to which of a root's chunks are sound.

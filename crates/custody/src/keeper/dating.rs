@@ -15,6 +15,7 @@ use super::Keeper;
 use super::expiry::is_slot_guessed;
 use super::false_slots::NewBlocks;
 use crate::cx::Cx;
+use crate::ledger::Entry;
 use crate::view::{MAX_LEAD_RETENTIONS, Poll, Testimony};
 
 /// Late answers have a pin's poll repeated this often at most. Each time costs two saves.
@@ -115,6 +116,13 @@ impl Keeper {
         let earlier = self.ledger.get(root).and_then(|entry| entry.lease(ClaimKey::Pinned));
         pin.raise_to(earlier.map_or(0, |lease| lease.floor));
         pin
+    }
+
+    /// The slot that a root's supply has named, while neither this node nor its peers have been told it.
+    pub(super) fn untold_slot(&self, cx: &Cx) -> impl Fn(&Entry) -> Option<Slot> + use<> {
+        let told =
+            Self::slot_by_clock(cx).map_or(self.expiry.reached.max(cx.frontier()), |_| Slot::MAX);
+        move |entry| Some(entry.lease(ClaimKey::Pinned)?.floor).filter(|&floor| floor > told)
     }
 
     /// While some claim has no slot, the time at or after which a poll must be asked to give it one.

@@ -383,7 +383,13 @@ impl Keeper {
             };
             let last_slot = Some(last_slot_kept(cx, owed.slot.unwrap_or(0)));
             let (has, needs) = (Left::of(kept), Left::of(owed));
-            if kept.slot >= last_slot && has.time >= needs.time && has.heights >= needs.heights {
+            // Peers take no slot on one key's word, so they would count from an earlier one.
+            let is_untold = self.ledger.get(root).and_then(self.untold_slot(cx)).is_some();
+            if !is_untold
+                && kept.slot >= last_slot
+                && has.time >= needs.time
+                && has.heights >= needs.heights
+            {
                 self.drain.on_confirmed(root, peer, |peers| self.handover.suffice(cx, peers));
             } else {
                 self.drain.on_shortfall(cx.now, peer);

@@ -274,11 +274,13 @@ impl Keeper {
 
     pub(super) fn send_records(&mut self, cx: &mut Cx, peer: PeerId) {
         let (now, config, ledger) = (cx.now, cx.config, &self.ledger);
+        let untold_slot = self.untold_slot(cx);
         let record_of = |root| {
             let entry = ledger.get(root)?;
             let (retention, term) = (&ledger.retention, entry.pin_term(now, &ledger.retention)?);
             let left = Left::of(term);
-            let term = retention.stated(term.slot, retention.extra_slots(left), left.time);
+            let slot = term.slot.or(untold_slot(entry));
+            let term = retention.stated(slot, retention.extra_slots(left), left.time);
             Some(pins::record(config, entry.commitment, term))
         };
         let messages = if cx.links.is_capped { 1 } else { MESSAGES_PER_TICK };

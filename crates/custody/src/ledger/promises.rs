@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use swell_codec::Root;
-use swell_types::{ClaimKey, Config, Slot, Term, Time};
+use swell_types::{ClaimKey, Slot, Term, Time};
 
 use super::{Ledger, Retention};
 use crate::Promise;
@@ -131,17 +131,8 @@ impl Ledger {
         root: Root,
         claims: Vec<(ClaimKey, Promise, Duration)>,
     ) {
-        let (own, calendar) = (self.promise(), self.retention.calendar());
-        let more = Config::RETENTIONS.end().saturating_sub(calendar.retained());
-        let time = own.time + self.retention.slot_duration * more as u32;
-        let longest = Promise { slots: calendar.span(calendar.kept() + more), time, ..own };
+        let own = self.promise();
         for (key, promise, age) in claims.into_iter().filter(|it| own.longer(it.1) != own) {
-            // The disk's guess at an earlier format's retention can exceed the longest.
-            let promise = if promise.slots > longest.slots {
-                Promise { is_timed: promise.is_timed, ..longest }
-            } else {
-                promise
-            };
             let extra_slots = promise.slots.saturating_sub(own.slots);
             let Some(entry) = self.get(root) else { return };
             let Some(mut lease) = entry.lease(key).cloned() else { continue };

@@ -302,7 +302,7 @@ fn retentions_after(disk: MemoryDisk, starts: &[u64]) -> Vec<u64> {
     for news in store.unwrap().take_news() {
         if let swell_protocol::Input::Custody(Input::Disk(DiskNews::Promised(_, claims))) = news {
             for (_, Promise { slots, time, is_timed }, _) in claims {
-                assert_eq!((time.as_secs(), is_timed), (slots, slots.min(starts[0]) > 100));
+                assert_eq!((time.as_secs(), is_timed), (slots, slots > 100));
                 retentions.push(slots);
             }
         }
@@ -318,49 +318,7 @@ fn old_claims_keep_the_retention_under_which_they_were_migrated() {
     }
 }
 
-/// A directory of format 4 whose chain has come to this slot. It may have deleted a block.
-fn aged(slot: Slot, has_deleted: bool) -> MemoryDisk {
-    let disk = directory("format-4/2e02cc78");
-    let store = open(&disk);
-    store.note_told(slot);
-    store.write();
-    if has_deleted {
-        let entry = [&1u64.to_le_bytes()[..], &[9; 32]].concat();
-        disk.create("deleted").unwrap().write_at(0, &entry).unwrap();
-    }
-    disk
-}
-
-#[test]
-fn old_claims_keep_a_longer_retention_that_the_directory_shows() {
-    for (has_deleted, expected) in [(true, 600..=800), (false, 20_000..=20_000)] {
-        let retentions = retentions_after(aged(900, has_deleted), &[100, 100]);
-        assert!(
-            retentions.len() >= 2 && retentions.iter().all(|it| expected.contains(it)),
-            "{retentions:?}"
-        );
-    }
-}
-
-#[test]
-fn a_migration_notes_which_slots_have_been_deleted() {
-    use swell_protocol::custody::{DiskNews, Input};
-    for has_deleted in [true, false] {
-        let disk = aged(900, has_deleted);
-        retentions_after(disk.clone(), &[5000]);
-        let store =
-            swell_store::Store::open(Arc::new(disk), &chain(), &crate::key(), Default::default());
-        let is_noted = store.unwrap().take_news().iter().any(|news| {
-            matches!(
-                news,
-                swell_protocol::Input::Custody(Input::Disk(DiskNews::DeletedBefore(1..)))
-            )
-        });
-        assert_eq!(is_noted, has_deleted);
-    }
-}
-
-/// The directory is young, and would be the same had it been written under a retention of 5,000 slots.
+/// The directory would be the same had it been written under a retention of 5,000 slots.
 #[test]
 #[should_panic(expected = "nothing shows the earlier retention")]
 fn known_issue_upgrade_retention_old_claims_outlast_one_that_the_first_start_lowers() {

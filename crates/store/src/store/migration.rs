@@ -7,14 +7,12 @@
 use std::io;
 use std::time::Duration;
 
-use swell_protocol::custody::{DiskNews, Promise};
+use swell_protocol::custody::Promise;
 
 use super::Store;
-use super::notes::Hints;
 use crate::ages::{self, Clock};
 use crate::disk::{Disk, remove_if_there};
 use crate::format3::{ASIDE, OBSOLETE_NAMES, OBSOLETE_SUFFIXES, checksum, clock, read_words};
-use crate::index::Index;
 use crate::mutex::locked;
 use crate::retention;
 
@@ -29,51 +27,13 @@ impl Store {
         }
     }
 
-    /// Works out what earlier formats did not store: their claims' retention, and which slots they have deleted.
-    pub(crate) fn infer_retention(&self, own: Promise) {
-        let Hints { slots, had_deleted, .. } = *locked(&self.hints);
-        let mut index = self.custody.index();
-        if index.old_promise != Promise::default() || !index.has_old_claims {
-            return;
-        }
-        let mut ages = locked(&self.ages);
-        let held = index.old_claims().filter_map(|claims| {
-            let slot = claims.iter().try_fold(0, |last, it| Some(it.0.slot()?.max(last)))?;
-            let age = claims.iter().map(|it| ages.age(it.1)).min()?;
-            // A pin is kept for its time under any settings.
-            (claims.iter().all(|it| it.0.signed().is_some()) || age > own.time)
-                .then(|| (age, slots.told.map(|told| told.saturating_sub(slot))))
-        });
-        let promise = retention::infer(own, held, had_deleted);
-        let published = index
-            .old_claims()
-            .filter_map(|claims| claims.iter().filter_map(|it| Some(it.0.header()?.slot)).max());
-        let oldest = published.min();
-        (index.old_promise, index.is_mark_due) = (promise, true);
-        if promise != own {
-            tracing::info!("the directory had a longer retention, which its blocks keep");
-            index.report_again();
-        }
-        drop((index, ages));
-        if had_deleted && slots.deleted_before == 0 {
-            let expired = Some(slots.reached).filter(|&it| it > 0);
-            let expired = expired.map(|it| it.saturating_sub(swell_protocol::RETAINED_SLOTS));
-            let slot = oldest.into_iter().chain(expired).min().unwrap_or(0);
-            locked(&self.hints).slots.deleted_before = slot;
-            self.announce(DiskNews::DeletedBefore(slot));
-        }
-    }
-
-    /// Keeps that retention for later processes. A segment that is read late may have the first such claims.
+    /// Keeps the present retention for the claims that have none, unless an earlier process has done so.
     pub(crate) fn mark_retention(&self) -> io::Result<()> {
-        let own = locked(&self.ages).promise();
-        if own != Promise::default() {
-            self.infer_retention(own);
-        }
-        let Index { old_promise, is_mark_due, .. } = *self.custody.index();
-        if is_mark_due {
-            retention::write(&*self.disk, old_promise)?;
-            self.custody.index().is_mark_due = false;
+        let (own, index) = (locked(&self.ages).promise(), || self.custody.index());
+        let is_unmarked = index().old_promise == Promise::default();
+        if is_unmarked && own != Promise::default() && index().has_old_claims {
+            retention::write(&*self.disk, own)?;
+            index().old_promise = own;
         }
         Ok(())
     }

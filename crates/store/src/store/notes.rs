@@ -24,8 +24,6 @@ pub(crate) struct Hints {
     pub unreported_slot: Slot,
     /// Rates that have yet to be written.
     rates: Option<LinkRates>,
-    /// True if an earlier process has deleted a block.
-    pub had_deleted: bool,
     /// The synced state of the drain mark.
     pub is_draining: bool,
 }
@@ -37,10 +35,9 @@ impl Store {
         self.witness.set(spans);
     }
 
-    /// Takes the retention to keep with each claim that is saved from now on. That can bring news of older claims.
+    /// Takes the retention to keep with each claim that is saved from now on.
     pub fn set_promise(&self, promise: swell_protocol::custody::Promise) {
         locked(&self.ages).set_promise(promise);
-        self.infer_retention(promise);
     }
 
     /// Takes the link's rates, for the next process.
@@ -129,7 +126,6 @@ impl Store {
     fn read_tombstones(&self) -> io::Result<()> {
         let tombstones = locked(&self.tombstones).read(&*self.disk)?;
         self.custody.index().on_tombstones(&tombstones);
-        locked(&self.hints).had_deleted = !tombstones.is_empty();
         self.announce(DiskNews::Tombstones(tombstones));
         Ok(())
     }

@@ -150,6 +150,25 @@ fn a_pin_counts_from_the_slot_that_its_supply_names() {
     }
 }
 
+#[test]
+fn a_named_slot_outlasts_a_lost_disk_and_a_drain() {
+    let mut net = Net::new(4, 0, only_slots_count);
+    let root = supplied(&mut net, [1]);
+    net.input(0, Input::Supply(net.blocks[&root].clone(), 90));
+    let mut wiped = net.clone();
+    wiped.wipe(0);
+    wiped.wait_until_ready(0);
+    assert_eq!(wiped.listing(0, root).unwrap().slot, Some(90));
+
+    net.input(0, Input::Drain(true));
+    assert!(!net.run_until(30, |net| net.keeper(0).is_safe_to_wipe()));
+    walk(&mut net, 89);
+    assert!(net.run_until(30, |net| net.keeper(0).is_safe_to_wipe()));
+    net.stop(0);
+    walk(&mut net, 99);
+    assert!(net.hold(1..4, root));
+}
+
 /// A quorum must go on without the others. Nothing outside the lost disk differs from a history with no such supply.
 #[test]
 #[should_panic(expected = "no keeper has heard of it")]
