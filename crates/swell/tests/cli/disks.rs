@@ -160,8 +160,8 @@ fn a_rolling_restart_keeps_what_a_fast_chain_has_outrun() {
 fn a_drain_names_what_only_its_node_has_and_ends_once_the_disk_may_go() {
     let (mut site, block) = (Site::new(), vec![7; 50_000]);
     site.publish(2);
-    (1..NODES).for_each(|node| site.stop(node));
     let root = crate::chain::field(&site.chain.call(0, "blocks", Some(&block)).unwrap(), "root");
+    (1..NODES).for_each(|node| site.stop(node));
     assert_eq!(site.chain.0.fails("drain --timeout 1 @0", &root), 1);
 
     site.stop(0);
