@@ -6,7 +6,7 @@
 
 **Cause.** Their disks still counted as the active ones.
 
-**Fix.** A node that stops beside a live spare votes again only once it has its key, its spare yields, or every voter answers. If every validator has a process on both sides, both can still sign.
+**Fix.** A node that stops while it has a spare votes again only once it has its key, its spare yields, or every voter answers. If every validator has a process on both sides, both can still sign.
 
 **Test.** `hosts_that_have_left_their_keys_…` in `crates/signing/tests/signer/returns.rs`.
 

@@ -10,7 +10,7 @@
 //!
 //! A refusal counts as an answer, or validators that all have spares would wait for each other after an outage. But
 //! that of a process which has yet to take over does not, or two spares could do so with each other's help. One that
-//! has left the key to its spare is like those, until every voter answers it.
+//! has left the key to its spare votes only if every voter's answer counts.
 
 use std::collections::BTreeMap;
 
@@ -115,8 +115,7 @@ impl Support {
         let excludes_spares = voters.are_sampled()
             || are_all_here
             || sole().any(|it| it.heard_at.is_some_and(|at| now - at < LEASE));
-        let has_had_key =
-            matches!(role, Role::Active | Role::Sole) || (role == Role::Retired && are_all_here);
+        let has_had_key = matches!(role, Role::Active | Role::Sole);
         let is_enough = |&since: &Time| {
             let are_all_heard = voters.peers().all(|it| self.has_heard(it, since));
             let supports = |peer| {
@@ -125,13 +124,14 @@ impl Support {
             // A twin needs more than half to take over.
             let has_most = voters.is_majority(supports)
                 || (are_all_here && !voters.is_majority(|it| !supports(it)));
-            (has_all && are_all_heard) || (has_had_key && excludes_spares && has_most)
+            ((has_all || role == Role::Retired) && are_all_heard)
+                || (has_had_key && excludes_spares && has_most)
         };
         let mut times = Vec::from_iter(self.words.values().filter_map(|it| it.heard_at));
         times.sort_unstable();
         match times[..times.partition_point(is_enough)].last().copied().max(self.yielded_at(now)) {
             Some(time) => Authority::AsOf(time),
-            None if has_had_key || has_all => Authority::InDoubt,
+            None if has_had_key || has_all || role == Role::Retired => Authority::InDoubt,
             None => Authority::Spare,
         }
     }

@@ -45,8 +45,9 @@ pub(crate) fn present(members: &Membership) -> Slot {
 /// The slots up to the `last` that was signed, unless that is false. A block for a later height leaves the rounds before it free.
 pub(crate) fn signed(last: Option<Slot>, members: &Membership) -> Taken {
     let present = present(members);
+    let has_rounds = |slot| members.calendar().height(slot) != slot;
     let early_in = match last.filter(|&last| last > present) {
-        Some(last) if could_sign(present, last, members) => {
+        Some(last) if has_rounds(last) && could_sign(present, last, members) => {
             members.calendar().before(last, members.leeway() - 1)
         }
         Some(last) if is_false(last, present, members) => present,

@@ -78,7 +78,7 @@ impl Signer {
         };
         if rank == Rank::Standby {
             self.claimant.role = Role::New;
-        } else if self.grants.support.yielded_at(now).is_some() {
+        } else if self.claimant.has_twin() {
             self.claimant.role = Role::Retired;
         }
         let sent = Moment { process: self.process, nanos: now.as_nanos() };
