@@ -28,7 +28,7 @@ async def trial(rig, has_trigger):
     slot, block = rig.clock_slot(), os.urandom(100_000)
     if (await proposer.ask(f"/v1/slots/{slot}/block?wait=dispersed", block))[0] != 200:
         print("there is no certificate until the signers have the set")
-        for host in hosts:
+        for host in hosts[1:3]:
             await host.give(new)
     root, certificate = await proposer.certify(slot, block)
     await proposer.stop()
