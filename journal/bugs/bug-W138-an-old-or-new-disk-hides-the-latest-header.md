@@ -6,6 +6,6 @@
 
 **Cause.** A node gives a header that it holds without a quorum's word on later slots.
 
-**Why it is open.** Refusing would withhold held headers and certificates after every such wipe. A restored disk looks like one that was only down.
+**Why it is open.** W176 has fixed the case of a wipe. But a restored disk looks like one that was only down. Refusing would withhold every header and list after a restart of all with one validator offline.
 
 **Test.** Its script, which is expected to fail.

@@ -21,7 +21,7 @@ pub struct Evidence {
 pub struct Ledger {
     /// True if it has enough chunks for the verdict, or a part of its disk is unread.
     pub may_hold: bool,
-    /// True if it owes and holds some chunks of a block that it did not see live, and is cut off from the rest.
+    /// True if it owes and holds some chunks of a block, and is cut off from the rest.
     pub holds_part: bool,
     /// True if this process has reached the verdict.
     pub has_verdict: bool,

@@ -17,6 +17,8 @@ pub enum Subject {
     Root(Root),
     /// All of one slot.
     Slot(Slot),
+    /// A root's in one slot.
+    Block(Slot, Root),
 }
 
 /// Something that a client or the disk has done.

@@ -139,7 +139,10 @@ impl Node {
     /// of its peers' headers, it gives a [transient](Error::is_transient) error.
     pub async fn header(&self, root: Root) -> Result<Option<Header>, Error> {
         self.ask_about_headers(swell_protocol::custody::Subject::Root(root), move |driver| {
-            driver.header(root)
+            match driver.header(root)? {
+                Some(it) if driver.swarm().may_be_superseded(it.slot) => Err(Error::CatchingUp),
+                header => Ok(header),
+            }
         })
         .await
     }

@@ -310,6 +310,12 @@ impl Guard {
             .map(|(&slot, _)| slot)
     }
 
+    /// The slots that earlier processes have reserved, and whose roots are not on record.
+    pub fn unrecorded(&self) -> Vec<Slot> {
+        let state = self.lock();
+        state.slots.iter().filter(|it| matches!(it.1, Claim::Unknown)).map(|it| *it.0).collect()
+    }
+
     /// Binds a reserved slot to `root`, which may then be signed. It does not sync.
     pub fn record(&self, slot: Slot, root: Root) -> Result<(), GuardError> {
         let mut state = self.lock();

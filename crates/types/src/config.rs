@@ -49,6 +49,8 @@ pub struct Config {
     pub last_signed: Option<Slot>,
     /// The last slot that it is known to have signed for. A slot that was only reserved may have been signed by a twin.
     pub last_recorded: Option<Slot>,
+    /// The slots that earlier processes have reserved, and for which they have recorded no root.
+    pub unrecorded: Vec<Slot>,
     /// If the first slot is a guess, the earliest that the chain may tell instead. Until it has told one,
     /// nothing is deleted that this one retains.
     pub earliest_slot: Option<Slot>,
@@ -96,6 +98,7 @@ impl Config {
             remembered: None,
             last_signed: None,
             last_recorded: None,
+            unrecorded: Vec::new(),
             earliest_slot: None,
             has_run: false,
             socket: place,

@@ -27,9 +27,9 @@ const MEMORY: Duration = Duration::from_secs(30);
 const ASK_GAP: Duration = Duration::from_millis(100);
 /// So many relays are asked at once.
 const RELAYS: usize = 3;
-/// A word covers so many slots at most, and so many words of each proposer are kept.
+/// A word covers so many slots at most, and so many words of each proposer are kept: one for each reader.
 const SLOTS_PER_WORD: u64 = 64;
-const MAX_WORDS: usize = 16;
+const MAX_WORDS: usize = 1024;
 /// With so many open questions, a peer's next is answered with [`Turn::Unknown`].
 const MAX_QUESTIONS: usize = 4096;
 
@@ -178,7 +178,9 @@ impl Parts {
     /// False if this process will never know that its key has no block for a slot.
     fn may_give_word(&self, cx: &Env, slot: Slot) -> bool {
         let from = self.keeper.sole_proposer_from(cx);
-        slot >= from || from == Slot::MAX || self.keeper.has_broken_off(cx, slot)
+        (slot >= from && !self.keeper.absence().contains(slot))
+            || from == Slot::MAX
+            || self.keeper.has_broken_off(cx, slot)
     }
 
     /// Signs that this key has no block from a slot on, as far as this process can know that.

@@ -193,6 +193,11 @@ impl Custody {
         Ok(facts.header)
     }
 
+    /// True if validators that are wiped or away could have certified a past slot's bytes again, unknown to the rest.
+    pub fn may_be_superseded(&self, now: Time, members: &Membership, slot: Slot) -> bool {
+        slot < members.slot() && self.keeper().may_have_lost_later(&self.env(now, members), slot)
+    }
+
     /// Fails with `Held` or `CatchingUp` if this node may lack a header of this slot that a quorum has.
     pub fn knows_headers(
         &self,
@@ -249,6 +254,9 @@ impl Custody {
     fn is_denial(&self, now: Time, members: &Membership, subject: Subject) -> bool {
         match subject {
             Subject::Root(root) => self.keeper().facts(root, members).header.is_none(),
+            Subject::Block(slot, root) => {
+                self.keeper().blocks(Some(root), Some(slot), 1, members).is_empty()
+            }
             Subject::Slot(slot) if slot >= members.slot() || self.is_closed(now, members, slot) => {
                 false
             }
@@ -268,7 +276,8 @@ impl Custody {
         subject: Subject,
         asked_at: Time,
     ) -> Option<Input> {
-        if matches!(subject, Subject::Slot(slot) if self.is_slot_expired(now, members, slot, false))
+        if let Subject::Slot(slot) | Subject::Block(slot, _) = subject
+            && self.is_slot_expired(now, members, slot, false)
         {
             return None;
         }

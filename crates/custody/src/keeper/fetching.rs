@@ -49,7 +49,9 @@ impl Keeper {
         }
         let servable = self.servable(root);
         let is_short = servable.len() < entry.k();
-        if entry.is_verdict_due || (is_short && (entry.is_owed_whole() || cx.is_follower())) {
+        // A follower raises a verdict event for a missed slot of bytes that it has. The disk's own slot is unreported too.
+        let is_followed = cx.is_follower() && (is_short || entry.unreported.len() > 1);
+        if entry.is_verdict_due || is_followed || (is_short && entry.is_owed_whole()) {
             return Some(Goal::Block);
         }
         let has_block = entry.is_block_among(servable);

@@ -86,10 +86,10 @@ impl Keeper {
         }
     }
 
-    /// True if this node owes and holds some chunks of a block that it did not see live.
+    /// True if this node owes and holds some chunks of a block.
     pub(crate) fn holds_part(&self, now: Time, root: Root) -> bool {
         let entry = self.ledger.get(root).filter(|_| self.owes(now, root));
-        entry.is_some_and(|entry| !entry.held().is_empty() && !entry.is_verdict_due)
+        entry.is_some_and(|entry| !entry.held().is_empty())
     }
 
     /// The other validators that keep a root as a pin, by this node's records.

@@ -81,6 +81,8 @@ pub struct View {
     /// True if this node reaches no peer, or no quorum. A follower is partitioned
     /// while no upstream knows all the retained headers.
     pub is_partitioned: bool,
+    /// True if no validator behind NAT has ever linked to this process, though the roster has an address for it. So it is with a spare.
+    pub(crate) is_unreached: bool,
     /// True if the chain has told this node a slot that is a jump beyond its peers'. It may take their blocks for expired.
     pub(crate) is_ahead: bool,
     /// True if no validator admits this node any more, so that it hears of no block.

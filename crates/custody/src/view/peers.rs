@@ -37,6 +37,8 @@ const AHEAD_MEMORY: Duration = Duration::from_secs(30);
 const DIAL_TIME: Duration = Duration::from_secs(1);
 /// Links that hold a quorum have this long to answer an awaited poll, before others are dialled.
 const LINKS_PATIENCE: Duration = Duration::from_secs(15);
+/// A validator that is up dials again within this time.
+const REDIAL_TIME: Duration = Duration::from_secs(7);
 /// With more records than this, answers are tallied at the next tick and not one by one.
 const FEW_RECORDS: usize = 32;
 
@@ -81,6 +83,8 @@ pub struct Peers {
     review_at: Time,
     /// The number of live links at the last tick.
     live_links: usize,
+    /// Since when links have been up, with none to a validator behind NAT. It is never, once there has been one.
+    unreached_since: Option<Time>,
     pub testimony: Option<Testimony>,
     /// The setup that the last message has brought through a relay, and its signer.
     pub relayed: Option<(PeerId, Setup)>,
@@ -137,6 +141,10 @@ impl Peers {
         match *report {
             Report::Tick(_) => return self.on_tick(cx, local, setup),
             Report::LinkUp(peer) => {
+                let since = self.unreached_since.get_or_insert(cx.now);
+                if cx.members.is_hidden(peer) && cx.quorum.epoch().validator(peer).is_some() {
+                    *since = Time::NEVER;
+                }
                 cx.send(peer, Lookup::Setup { setup: setup.clone() });
                 self.questions.remove(&peer);
                 self.poll(cx, peer);
@@ -210,7 +218,9 @@ impl Peers {
     }
 
     fn state(&self, cx: &Cx, local: Local) -> PeerState {
-        let (is_outvoted, is_partitioned) = (cx.view.is_outvoted(), cx.view.is_partitioned);
+        // Nodes that rely on their links must not vouch for each other.
+        let is_partitioned = cx.view.is_partitioned || cx.view.is_unreached;
+        let is_outvoted = cx.view.is_outvoted();
         let slot = cx.members.slot();
         let reached = local.reached.max(slot);
         PeerState { slot, reached, aged: local.aged.min(reached), is_outvoted, is_partitioned }
@@ -393,7 +403,13 @@ impl Peers {
 
     fn tally<'a>(&'a self, cx: &'a Cx, setup: &'a Setup) -> Tally<'a> {
         let (has_started, has_surveyed) = (self.start == Start::Over, self.survey.is_complete());
-        Tally { env: cx, setup, records: &self.records, has_started, has_surveyed }
+        let epoch = cx.quorum.epoch();
+        let is_unreached = self.unreached_since.is_some_and(|at| at < cx.now.before(REDIAL_TIME))
+            && !quorum::is_large(epoch)
+            && !cx.members.is_out_of_reach()
+            && quorum::validators(epoch).any(|peer| cx.members.is_hidden(peer))
+            && !cx.complete_quorum(epoch, cx.live_peers());
+        Tally { env: cx, setup, records: &self.records, has_started, has_surveyed, is_unreached }
     }
 
     fn review(&mut self, cx: &mut Cx, local: Local, setup: &Setup) {
@@ -431,12 +447,19 @@ impl Peers {
         }
         let old = std::mem::replace(&mut cx.env.view, new);
         let state = self.state(cx, local);
-        let relies_on_links =
-            |it| members.is_hidden(it) || members.current_epoch().validator(it).is_none();
+        let relies_on_links = |it| {
+            members.is_hidden(it)
+                || members.current_epoch().validator(it).is_none()
+                || (state.is_partitioned
+                    && self
+                        .records
+                        .get(&it)
+                        .and_then(|it| it.answer)
+                        .is_some_and(|it| it.state.is_partitioned))
+        };
+        let is_news = state.is_partitioned != (old.is_partitioned || old.is_unreached);
         for link in cx.sources().filter(|link| links::has_room(link)) {
-            if state.is_outvoted != old.is_outvoted()
-                || (state.is_partitioned != old.is_partitioned && relies_on_links(link.peer))
-            {
+            if state.is_outvoted != old.is_outvoted() || (is_news && relies_on_links(link.peer)) {
                 cx.send(link.peer, Lookup::Status { nonce: None, state });
             }
         }

@@ -77,6 +77,8 @@ pub struct Tally<'a> {
     pub has_started: bool,
     /// True once every validator has been tried since the dissent began.
     pub has_surveyed: bool,
+    /// The value of [`View::is_unreached`].
+    pub is_unreached: bool,
 }
 
 impl<'a> Deref for Tally<'a> {
@@ -94,6 +96,7 @@ impl Tally<'_> {
         View {
             is_supported: self.has_started && self.is_supported() && !self.is_clock_ahead(),
             is_partitioned: self.is_partitioned(),
+            is_unreached: self.is_unreached,
             is_ahead: self.is_told_ahead(),
             has_left: self.has_left(),
             latest: self.honest_slot(|answer| answer.least_slot_now(now, members)),
@@ -435,6 +438,11 @@ impl Tally<'_> {
         let mut cut_off =
             self.those(epoch, |it| it.answer.is_some_and(|it| it.state.is_partitioned));
         cut_off.retain(|&peer| self.is_live(peer));
+        let in_touch = self.those(epoch, |it| it.answer.is_some_and(|it| !it.state.is_partitioned));
+        let vouching = in_touch.iter().filter(|&&peer| self.is_live(peer)).count();
+        if self.is_unreached && 2 * vouching >= linked.len().max(1) {
+            return false;
+        }
         let are_links_cut_off =
             !lacked.is_empty() && Weight::by_count(cut_off.len(), linked.len()).is_majority();
         let (linked, lacked) = (Weight::of(epoch, linked), Weight::of(epoch, lacked));

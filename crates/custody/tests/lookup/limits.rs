@@ -7,7 +7,7 @@ use swell_codec::Root;
 use swell_custody::{DiskNews, Input};
 use swell_types::seam::Report;
 use swell_types::wire::lookup::{Find, Lookup, Reply, Scope};
-use swell_types::{Absence, Checked, Event, Header, IndexSet, PeerId, Restored};
+use swell_types::{Absence, Checked, Header, PeerId};
 
 use crate::network::{Network, block, chain, key, validators};
 
@@ -194,15 +194,6 @@ fn after_its_sets_last_slot_a_sole_validator_says_to_ask_again() {
 }
 
 #[test]
-#[should_panic(expected = "it is missing again")]
-fn known_issue_n_keep10_a_root_that_was_deleted_long_ago_is_not_missing() {
-    let mut net = after_deletion(4);
-    let later = (0..32_768u32).map(|it| Root::from_bytes(blake3::hash(&it.to_le_bytes()).into()));
-    net.handle(0, Input::Disk(DiskNews::Tombstones(later.collect())));
-    assert!(net.get(0, root(0), None, 2.0) != Err(Absence::Missing), "it is missing again");
-}
-
-#[test]
 fn a_block_over_the_limit_that_too_few_vouch_for_is_refused_and_not_called_missing() {
     // All have lowered the limit. Node 3's one link is to node 0, which holds the block or only relays the search.
     for holders in [0..3, 0..1, 1..2] {
@@ -238,18 +229,13 @@ fn known_issue_c7_blocks_that_peers_want_are_kept_until_the_room_is_full() {
 }
 
 #[test]
-#[should_panic(expected = "it is not reported")]
-fn known_issue_n_reach6_a_follower_reports_a_missed_slot_of_bytes_that_it_has_saved() {
-    let mut net = with_follower();
-    net.advance(0..5, 70);
-    let claims = vec![(swell_types::Claim::Published { header: header(0, 60) }, Duration::ZERO)];
-    let (commitment, unsynced) = (block(0).commitment(), IndexSet::EMPTY);
-    let restored =
-        Restored { commitment, claims, chunks: (0..commitment.layout().k()).into(), unsynced };
-    net.handle(4, Input::Disk(DiskNews::Restored(restored.into())));
-    net.nodes[4].members.name(30, key(0).public());
-    net.report(4, Report::Header(Checked::header(header(0, 30), &chain()).unwrap().into()));
-    net.run(6.0);
-    let is_reported = |it: &Event| matches!(it, Event::Available(id, _) if id.slot == 30);
-    assert!(net.nodes[4].events.iter().any(is_reported), "it is not reported");
+#[should_panic(expected = "it is missing again")]
+fn known_issue_n_keep10_a_root_that_only_peers_have_deleted_long_ago_is_not_missing() {
+    let mut net = Network::new(validators(4, 4), &[], |_, _| {});
+    let later = (0..32_768u32).map(|it| Root::from_bytes(blake3::hash(&it.to_le_bytes()).into()));
+    let deleted = Vec::from_iter([root(0)].into_iter().chain(later));
+    (1..4).for_each(|at| net.handle(at, Input::Disk(DiskNews::Tombstones(deleted.clone()))));
+    net.advance(0..4, 300);
+    net.run(4.0);
+    assert!(net.get(0, root(0), None, 2.0) != Err(Absence::Missing), "it is missing again");
 }

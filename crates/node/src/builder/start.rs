@@ -41,6 +41,7 @@ impl Builder {
         config.upstreams = self.following.upstreams.iter().map(|it| it.key).collect();
         config.last_signed = store.guard().last_slot();
         config.last_recorded = store.guard().last_recorded();
+        config.unrecorded = store.guard().unrecorded();
         let socket = self.socket.map_or_else(|| bind(self.listen), Ok)?;
         let (local_addr, max_block_bytes) = (socket.local_addr(), config.max_block_bytes);
         config.socket = places::of_socket(local_addr);

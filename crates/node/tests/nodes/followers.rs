@@ -190,3 +190,25 @@ async fn a_follower_whose_key_is_in_a_coming_set_is_still_served() {
         nodes.push(node(&cluster, STAKED, &[1, 2]).start().unwrap());
     }
 }
+
+#[tokio::test]
+async fn a_restarted_follower_reports_a_missed_slot_of_bytes_that_it_has_saved() {
+    let cluster = Cluster::new(5);
+    let start =
+        |index, upstreams: &[usize]| node(&cluster, index, upstreams).followers([key(4).public()]);
+    let mut nodes = Vec::from_iter((0..STAKED).map(|index| start(index, &[]).start().unwrap()));
+    nodes.push(start(4, &[1]).start().unwrap());
+    ready(&nodes).await;
+    let root = nodes[0].publish(0, block(0, 1000)).await.unwrap().root();
+    eventually(async || nodes[4].custody(root).is_ok_and(|chunks| !chunks.is_empty())).await;
+    nodes.pop().unwrap().shutdown().await;
+    advance(&nodes, 4).await;
+    nodes[0].publish(4, block(0, 1000)).await.unwrap().dispersed(PATIENCE).await.unwrap();
+    advance(&nodes, 20).await;
+    let follower = start(4, &[1]).slot(20).start().unwrap();
+    let mut events = follower.events();
+    while !matches!(
+        crate::common::next_named(&mut events, "available").await,
+        swell_node::Event::Available { slot: 4, .. }
+    ) {}
+}

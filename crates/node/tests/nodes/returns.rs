@@ -300,3 +300,40 @@ async fn a_wiped_node_reads_the_set_of_a_block_that_a_longer_retention_still_owe
     node.ready().await.unwrap();
     eventually(async || node.verify_certificate(certificate.clone()).await.is_ok()).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_root_that_was_deleted_over_32_768_blocks_ago_is_expired() {
+    let cluster = Cluster::new(2);
+    let start = |index| {
+        let builder = cluster.builder(index).slot_duration(Duration::from_millis(50));
+        builder.retained_slots(100).start().unwrap()
+    };
+    start(0).shutdown().await;
+    let deleted = |serial: u64| *blake3::hash(&serial.to_le_bytes()).as_bytes();
+    let ring = (1..=32_768u64).flat_map(|it| [&it.to_le_bytes()[..], &deleted(it)].concat());
+    std::fs::write(cluster.data_dir(0).join("deleted"), Vec::from_iter(ring)).unwrap();
+    let mut nodes = [start(0), start(1)];
+    advance(&nodes, 100).await;
+    ready(&nodes).await;
+    let root = nodes[0].supply(block(0, 1000)).await.unwrap();
+    let mut slot = 100;
+    eventually(async || {
+        slot += 1;
+        advance(&nodes, slot).await;
+        nodes[0].chunk(root, 0).await.is_ok_and(|chunk| chunk.is_none())
+    })
+    .await;
+    nodes[0].shutdown().await;
+    nodes[0] = start(0);
+    advance(&nodes, slot).await;
+    ready(&nodes).await;
+    for (serial, outcome) in [(1, Outcome::Expired), (2, Outcome::Expired), (0, Outcome::Missing)] {
+        let (root, mut said) = (Root::from_bytes(deleted(serial)), None);
+        eventually(async || {
+            said = nodes[0].get(root, Duration::from_millis(300)).await.ok();
+            said.is_some()
+        })
+        .await;
+        assert_eq!(said, Some(outcome), "root {serial}");
+    }
+}

@@ -120,3 +120,25 @@ async fn a_followers_reader_ends_on_a_chain_that_stands_just_past_its_slot() {
         assert_eq!(end_of(node, 0).await, StreamEnd::Abandoned { reason: Abandonment::Unfinished });
     }
 }
+
+#[tokio::test]
+async fn a_restart_abandons_both_of_two_open_streams() {
+    let cluster = Cluster::new(4);
+    let set = Cluster::set(0, &cluster.validators).taking(swell_node::Turns::Listed(vec![0]));
+    let start = |it| cluster.builder_in(it, set.clone()).start().unwrap();
+    let (mut nodes, mut streams) = (Vec::from_iter((0..4).map(start)), Vec::new());
+    crate::common::ready(&nodes).await;
+    for slot in 0..2 {
+        let (mut reader, mut writer) =
+            (nodes[3].read_stream(slot, None), nodes[0].open_stream(slot).await.unwrap());
+        writer.write(b"a start").unwrap();
+        assert!(matches!(reader.next().await.unwrap(), StreamPart::Slice(_)));
+        streams.push((reader, writer));
+    }
+    nodes[0].shutdown().await;
+    nodes[0] = start(0);
+    advance(&nodes, 6).await;
+    for (reader, _) in streams {
+        assert_eq!(end(reader).await, StreamEnd::Abandoned { reason: Abandonment::Unfinished });
+    }
+}

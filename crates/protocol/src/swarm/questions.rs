@@ -321,6 +321,11 @@ impl Swarm {
         self.custody.knows_headers(now, self.members(), from)
     }
 
+    /// True if validators that are wiped or away could have certified a past slot's bytes again, unknown to the rest.
+    pub fn may_be_superseded(&self, slot: Slot) -> bool {
+        self.custody.may_be_superseded(self.now, self.members(), slot)
+    }
+
     /// True if nobody can sign for a slot any more, and this node has read a quorum's lists since.
     pub fn is_closed(&self, slot: Slot) -> bool {
         self.custody.is_closed(self.now, self.members(), slot)

@@ -6,9 +6,9 @@
 use std::ops::Range;
 
 use swell_types::wire::repair::Slots;
-use swell_types::{Header, Slot};
+use swell_types::{Header, Slot, Time};
 
-use super::Round;
+use super::{PAUSE, Round};
 use crate::cx::Env;
 use crate::keeper::Keeper;
 use crate::keeper::expiry::is_slot_guessed;
@@ -23,6 +23,11 @@ pub struct Attendance {
     returned_in: Slot,
     /// A twin that this process has met may have signed for earlier slots.
     twin_before: Slot,
+    /// When this process last had a link, and its slot then.
+    linked: Option<(Time, Slot)>,
+    /// The slots that have begun while it had none, in which a twin may have come and gone. The last range has no end
+    /// until the node has caught up again.
+    absences: [Slots; 2],
 }
 
 impl Attendance {
@@ -37,14 +42,41 @@ impl Keeper {
         if it.is_first.is_some() || !cx.view.is_caught_up(cx.members) || is_slot_guessed(cx) {
             return;
         }
-        // A chain that replays has been further.
-        let reached = if cx.members.follows_clock() { 0 } else { cx.view.reached };
+        // A chain that replays has been further. One that has been over a retention further has made a false jump.
+        let is_replay = !cx.members.follows_clock()
+            && cx.members.calendar().oldest(cx.view.reached) <= cx.frontier();
+        let reached = if is_replay { cx.view.reached } else { 0 };
         let started_in = *it.started_in.get_or_insert(cx.frontier().max(reached));
         if self.repairing.round == Round::Complete {
             let is_new = !cx.config.has_run && cx.members.calendar().oldest(started_in) == 0;
             let is_first = is_new && self.seen_headers(0..started_in).next().is_none();
             self.repairing.knowledge.attendance.is_first = Some(is_first);
         }
+    }
+
+    pub(super) fn follow_absence(&mut self, cx: &Env) {
+        if cx.live_peers().next().is_none() {
+            return;
+        }
+        let is_back = self.is_in_touch(cx) && cx.view.is_caught_up(cx.members);
+        let Attendance { linked, is_first, absences: [past, last], .. } =
+            &mut self.repairing.knowledge.attendance;
+        if let Some((at, slot)) = linked.replace((cx.now, cx.members.slot()))
+            && cx.now - at >= PAUSE
+            && is_first.is_some()
+        {
+            *last = last.join(Slots::onwards(slot.saturating_add(1)));
+        } else if is_back && !last.is_empty() {
+            let end = cx.members.calendar().after(cx.frontier(), cx.members.leeway());
+            let earlier = if past.end > cx.members.oldest_slot() { *past } else { Slots::NONE };
+            *past = earlier.join(Slots { end, ..std::mem::take(last) });
+        }
+    }
+
+    /// The slots in which this process was cut off or paused, so that a spare may have had its key.
+    pub(crate) fn absence(&self) -> Slots {
+        let [past, last] = self.repairing.knowledge.attendance.absences;
+        past.join(last)
     }
 
     /// Another process with this key may have been signing until now.
@@ -83,9 +115,11 @@ impl Keeper {
         if slots.is_empty() || self.is_unread() || self.is_slot_expired(cx, slots.start, true) {
             return Slots::NONE;
         }
+        let end =
+            Some(self.absence()).filter(|it| it.meets(slots)).map_or(slots.end, |it| it.start);
         let headers = self.seen_headers(slots.start..slots.end);
         let own = headers.filter(|header| header.proposer == cx.members.key());
-        Slots { end: own.map(|header| header.slot).fold(slots.end, Slot::min), ..slots }
+        Slots { end: own.map(|header| header.slot).fold(end, Slot::min), ..slots }
     }
 
     /// The signed headers of these slots, accepted or not.
@@ -95,10 +129,9 @@ impl Keeper {
         claimed.chain(candidates.filter(move |header| slots.contains(&header.slot)))
     }
 
-    /// True if the last process has reserved this slot, and has stopped before it had a root.
+    /// True if an earlier process has reserved this slot, and has stopped before it had a root.
     pub(crate) fn has_broken_off(&self, cx: &Env, slot: Slot) -> bool {
-        cx.config.last_signed == Some(slot)
-            && cx.config.last_recorded < Some(slot)
+        cx.config.unrecorded.contains(&slot)
             && slot >= self.repairing.knowledge.attendance.twin_before
     }
 }

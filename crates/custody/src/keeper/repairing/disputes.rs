@@ -9,6 +9,7 @@ use std::time::Duration;
 use swell_types::wire::repair::Slots;
 use swell_types::{Slot, Time};
 
+use super::Proof;
 use crate::cx::Env;
 use crate::keeper::Keeper;
 use crate::keeper::judging::LEAST_LEFT;
@@ -32,21 +33,21 @@ impl Keeper {
         asked_at: Time,
         is_closed: impl Fn(Slot) -> bool,
     ) -> Option<(Slot, Time)> {
-        let dispute = |it: &Candidate| {
+        let dispute = |it: &Candidate, proof| {
             let closed_at =
                 self.repairing.knowledge.checked_at().filter(|_| is_closed(it.header.slot));
             // A liar can show a new header in each list, so none needs lists that are newer than the question.
             let asked_at = asked_at.max(it.seen_at.min(cx.now.before(LONGEST_WAIT)));
             let since = closed_at.map_or(asked_at, |at| at.min(asked_at));
-            (!self.rules_out(cx, it, since)).then_some((it.header.slot, since))
+            (!self.rules_out(cx, it, since, proof)).then_some((it.header.slot, since))
         };
         match subject {
-            Subject::Slot(slot) => {
+            Subject::Slot(slot) | Subject::Block(slot, _) => {
                 // A chain may need the current slot's list in order to go on, so a signer that it has not named must not withhold that.
                 let is_needed = slot >= cx.members.slot() && !cx.members.proposers(slot).is_empty();
                 let counts = |it: &Candidate| !is_needed || is_too_large(cx, it);
                 let own = self.candidates.iter().filter(|it| it.header.slot == slot && counts(it));
-                own.filter(|it| self.is_unjudged(cx, it)).find_map(dispute)
+                own.filter(|it| self.is_unjudged(cx, it)).find_map(|it| dispute(it, Proof::Denial))
             }
             Subject::Root(root) => {
                 let given =
@@ -54,7 +55,9 @@ impl Keeper {
                 let later = self.candidates.of(root).filter(|it| Some(it.header.slot) > given);
                 // Otherwise one lying upstream could withhold every header.
                 let counts = |it: &Candidate| given.is_none() || !self.is_omitted_upstream(cx, it);
-                later.filter(|it| self.is_unjudged(cx, it) && counts(it)).find_map(dispute)
+                later
+                    .filter(|it| self.is_unjudged(cx, it) && counts(it))
+                    .find_map(|it| dispute(it, self.proof_against(cx, it)))
             }
         }
     }
@@ -75,19 +78,28 @@ impl Keeper {
                 && !self.ledger.tombstones.covers(block.root, block.slot)
         };
         let is_too_large = is_too_large(cx, candidate);
+        let (entry, retention) = (self.ledger.get(block.root), &self.ledger.retention);
         (is_too_large || block.slot <= *members.live_slots().end())
             && members.schedule_of(block.slot).is_some()
             && members
                 .has_slot(block.slot, &block.proposer)
                 .is_none_or(|has| has && (is_too_large || is_outrun()))
-            && self.ledger.retention.is_owed(cx.now, Some(block.slot), candidate.owed_until)
-            && self.ledger.get(block.root).and_then(|entry| entry.accepted(block)).is_none()
+            && (retention.is_owed(cx.now, Some(block.slot), candidate.owed_until)
+                || entry
+                    .is_some_and(|it| it.leases_of(block).any(|it| it.is_owed(cx.now, retention))))
+            && entry.and_then(|entry| entry.accepted(block)).is_none()
     }
 
-    fn rules_out(&self, cx: &Env, candidate: &Candidate, since: Time) -> bool {
+    /// A header that repeats an accepted one's bytes must not withhold that from followers.
+    fn proof_against(&self, cx: &Env, candidate: &Candidate) -> Proof {
+        let entry = self.ledger.get(candidate.header.id().root);
+        entry.and_then(|it| it.header(cx.members)).map_or(Proof::Denial, |_| Proof::Latest)
+    }
+
+    fn rules_out(&self, cx: &Env, candidate: &Candidate, since: Time, proof: Proof) -> bool {
         if !cx.is_follower() {
             // A block that is only too large for this node may be its slot's, so its proposer's word has weight.
-            return self.is_ruled_out(cx, candidate, since, is_too_large(cx, candidate));
+            return self.is_ruled_out(cx, candidate, since, is_too_large(cx, candidate), proof);
         }
         // One honest upstream is enough, and it may be the one that lists the header.
         let mut lists = self.repairing.blocks.since(since);
@@ -105,13 +117,13 @@ impl Keeper {
     }
 
     /// Begins to settle each header for this node's followers, and gives the slots of those that it cannot list.
+    /// A block that is only too large is settled in any case, since its verdict event may be due.
     pub(super) fn dispute_for_followers(&mut self, cx: &Env) -> Slots {
-        if !cx.links.all.iter().any(|link| links::is_follower(link.peer)) {
-            return Slots::NONE;
-        }
+        let has_followers = cx.links.all.iter().any(|link| links::is_follower(link.peer));
         let is_open = |it: &&Candidate| {
             let block = it.header.id();
             !it.is_ruled_out
+                && (has_followers || is_too_large(cx, it))
                 && (block.slot < cx.members.slot() || cx.now - it.seen_at >= NAMING_TIME)
                 && self.is_unjudged(cx, it)
         };
@@ -119,7 +131,9 @@ impl Keeper {
         for (nth, it) in
             Vec::from_iter(self.candidates.iter().filter(is_open)).into_iter().enumerate()
         {
-            if nth < WEIGHED_AT_ONCE && self.rules_out(cx, it, it.seen_at) {
+            if nth < WEIGHED_AT_ONCE
+                && self.rules_out(cx, it, it.seen_at, self.proof_against(cx, it))
+            {
                 ruled_out.push(it.header);
             } else {
                 let block = it.header.id();

@@ -242,13 +242,14 @@ impl Keeper {
         candidate: &Candidate,
         since: Time,
         may_have_slot: bool,
+        proof: Proof,
     ) -> bool {
         let (slot, vouchers) = (candidate.header.slot, &candidate.vouchers);
         let proposer = cx.members.find(&candidate.header.proposer);
         let set = cx.members.epoch_of(slot).unwrap_or(cx.quorum.epoch());
         // Once a second validator has the header, it may be the last signer whose disk has not been replaced or restored.
-        let is_seconded =
-            vouchers.iter().map(PeerId).any(|it| Some(it) != proposer && set.stake(it) > 0);
+        let is_seconded = proof == Proof::Denial
+            && vouchers.iter().map(PeerId).any(|it| Some(it) != proposer && set.stake(it) > 0);
         let lacks_it = |peer: PeerId| {
             let list = self.repairing.blocks.coverage(peer, since);
             list.is_some_and(|list| {
@@ -293,11 +294,26 @@ impl Keeper {
 
     /// True if an earlier disk may have signed for a block that this node has not heard of.
     pub(crate) fn may_have_forgotten(&self, cx: &Env) -> bool {
-        let doubts = &self.repairing.knowledge.doubts;
-        let Some(emptied_in) = doubts.emptied_in() else { return false };
+        let own = cx.members.me().zip(self.repairing.knowledge.doubts.emptied_in());
+        own.is_some_and(|(me, emptied_in)| self.doubts_lost_disk(cx, me, 0, emptied_in))
+    }
+
+    /// True if any validator's earlier disk may have signed for such a block, of a later slot than this.
+    pub(crate) fn may_have_lost_later(&self, cx: &Env, slot: Slot) -> bool {
+        let own = cx.members.me().zip(self.repairing.knowledge.doubts.emptied_in());
+        let lists = self.repairing.blocks.since(Time::ZERO);
+        let mut emptied = lists.filter_map(|(peer, it)| Some((peer, it.emptied_in?))).chain(own);
+        emptied.any(|(peer, it)| self.doubts_lost_disk(cx, peer, slot.saturating_add(1), it))
+    }
+
+    /// True if a slot is in doubt, from `first` on, for which a validator may have signed before its disk was emptied.
+    fn doubts_lost_disk(&self, cx: &Env, peer: PeerId, first: Slot, emptied_in: Slot) -> bool {
         let end = cx.members.calendar().after(emptied_in, cx.members.leeway());
-        let mut own = sets(cx).filter(|(set, _)| set.find(&cx.members.key()).is_some());
-        own.any(|(_, it)| doubts.touch(Proof::Denial, Slots { end: it.end.min(end), ..it }))
+        let mut own = sets(cx).filter(|(set, _)| set.validator(peer).is_some());
+        own.any(|(_, it)| {
+            let slots = Slots { start: it.start.max(first), end: it.end.min(end) };
+            self.repairing.knowledge.doubts.touch(Proof::Denial, slots)
+        })
     }
 
     /// True if a slot has been in doubt for so long that those who could vouch for it must be away.

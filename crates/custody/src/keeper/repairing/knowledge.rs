@@ -133,7 +133,8 @@ pub fn first_open(cx: &Env) -> Slot {
 /// True if a validator cannot count on links that reach a quorum, and relies on peers that have them.
 fn relies_on_links(cx: &Env) -> bool {
     cx.members.is_outside()
-        || (cx.members.is_out_of_reach() && !quorum::is_large(cx.quorum.epoch()))
+        || ((cx.members.is_out_of_reach() || cx.view.is_unreached)
+            && !quorum::is_large(cx.quorum.epoch()))
 }
 
 impl Repairing {
@@ -152,8 +153,12 @@ impl Repairing {
         }
         if cx.is_follower() {
             // One honest upstream is enough, so one that never ends its list must not hold up the follower.
+            // Nor is one that has missed the last check waited for again.
+            let is_awaited =
+                |peer| !is_read(peer) && read.get(&peer).copied() >= self.knowledge.checked_at();
+            let is_enough = |at| cx.now - at >= LIST_PATIENCE || !cx.live_peers().any(is_awaited);
             return cx.live_peers().all(is_read)
-                || self.first_sure_list(since).is_some_and(|at| cx.now - at >= LIST_PATIENCE);
+                || self.first_sure_list(since).is_some_and(is_enough);
         }
         let members = cx.live_peers().filter(|&peer| epoch.validator(peer).is_some());
         let sure = members.clone().filter(|&it| is_read(it) && self.blocks.is_sure(it)).count();
@@ -396,6 +401,7 @@ impl Keeper {
     /// Ends the check if it has its lists. Begins one if there has been a gap, and asks the links that it lacks.
     pub(in crate::keeper) fn run_check(&mut self, cx: &mut Cx) {
         self.follow_start(cx);
+        self.follow_absence(cx);
         let state = &mut self.repairing;
         state.knowledge.doubts.follow_sets(cx);
         // A check that ends may have begun before the last gap, and the next may need no list.

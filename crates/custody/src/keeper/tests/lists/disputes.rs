@@ -123,8 +123,13 @@ fn a_denial_waits_for_lists_that_are_newer_than_the_question() {
     net.advance(1);
     let awaited = |net: &Net| {
         let (custody, members) = net.nodes[3].process.as_ref().unwrap();
-        [crate::Subject::Root(root), crate::Subject::Slot(1), crate::Subject::Root(unknown())]
-            .map(|subject| custody.dispute(net.now, members, subject, asked_at))
+        [
+            crate::Subject::Root(root),
+            crate::Subject::Slot(1),
+            crate::Subject::Block(2, root),
+            crate::Subject::Root(unknown()),
+        ]
+        .map(|subject| custody.dispute(net.now, members, subject, asked_at))
     };
     awaited(&net).into_iter().for_each(|it| net.input(3, it.expect("the block is denied")));
     assert!(awaited(&net).iter().all(Option::is_some));
@@ -168,4 +173,27 @@ fn validators_that_have_run_throughout_rule_out_a_round_that_two_have_entered() 
     net.restart(6);
     net.run(10);
     assert_eq!([5, 6].map(|node| first_answer(&mut net, node, root, 2)), [None; 2]);
+}
+
+#[test]
+fn a_block_over_the_limit_is_taken_as_soon_as_one_of_its_holders_is_read() {
+    let mut net = Net::new(8, 0, by_default);
+    net.configure = |config| config.max_block_bytes = 100;
+    (4..8).for_each(|node| net.restart(node));
+    net.run(20);
+    let root = net.block(200);
+    net.publish(root, 0..4);
+    assert!(net.run_until(8, |net| (4..8).all(|node| net.hold([node], root))));
+}
+
+#[test]
+fn restarts_do_not_withhold_a_header_whose_bytes_two_validators_have_seen_again() {
+    let mut net = without_schedule(7);
+    let root = named_and_published(&mut net, 0..7);
+    net.advance(1);
+    published_to_those_told(&mut net, root, 2);
+    net.advance(6);
+    (5..7).for_each(|node| net.restart(node));
+    net.run(10);
+    assert_eq!([2, 6].map(|node| first_answer(&mut net, node, root, 2)), [Some(1); 2]);
 }

@@ -135,6 +135,10 @@ fn an_emptied_signer_completes_no_quorum_for_the_slots_before_its_start() {
             );
             let (custody, members) = net.nodes[node].process.as_ref().unwrap();
             assert!(custody.is_out_of_reach(net.now, members, 2));
+            assert_eq!(
+                [1, 9].map(|it| custody.may_be_superseded(net.now, members, it)),
+                [true, false]
+            );
             assert!(earlier.is_none_or(|root| gives_header(&net, node, root)));
         }
         split(&mut net, 0..0);
@@ -381,4 +385,37 @@ fn a_leaver_that_is_a_slot_behind_reads_lists_before_it_answers() {
     net.run(5);
     let (custody, members) = net.nodes[4].process.as_ref().unwrap();
     assert!(custody.needs_check(net.now, members, net.now));
+}
+
+#[test]
+fn a_node_that_is_cut_off_in_mid_block_does_not_call_it_missing() {
+    let mut net = Net::new(4, 0, by_default);
+    let root = net.block(200_000);
+    (0..3).for_each(|node| net.nodes[node].withholds = true);
+    net.publish(root, 0..3);
+    let (commitment, members) = (net.commitment(root), &net.nodes[3].process.as_ref().unwrap().1);
+    let lane = members.duty(1, commitment.layout());
+    let chunks = lane.iter().take(5).map(|it| net.blocks[&root].chunk(it)).collect();
+    let header = swell_types::Checked::sign(&net.config(0), 1, commitment);
+    net.report(3, Report::Header(Box::new(header)));
+    net.report(3, Report::Chunks(commitment, chunks));
+    net.cut(3);
+    assert_eq!(absence(&mut net, 3, root), Absence::CatchingUp);
+}
+
+#[test]
+fn a_node_that_validators_behind_nat_cannot_reach_relies_on_its_links() {
+    let mut net = Net::new(6, 3, with_used_disk);
+    let root = published(&mut net, 0..6);
+    // The roster keeps node 0's address, which no longer leads to it.
+    let mut validators = net.epoch.roster().validators().to_vec();
+    validators[0].address = None;
+    let roster = Roster::new(validators).unwrap();
+    net.epoch = Epoch::first(0, roster, [1; 32], first_has_every_turn()).into();
+    net.restart(0);
+    net.wait_until_ready(0);
+    assert_soon_known(&mut net, 0..1, root);
+    split(&mut net, 0..3);
+    net.run(1);
+    assert_never_denied(&mut net, 0..1, unknown());
 }

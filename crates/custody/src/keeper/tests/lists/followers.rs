@@ -402,3 +402,121 @@ fn an_upstream_cannot_forge_a_proposers_word() {
     tree.mail.push_back((node, Report::Message(PeerId(0), Box::new(lie.into()))));
     assert_eq!(hear_proposer(&mut tree, node, root), (false, false));
 }
+
+#[test]
+#[should_panic(expected = "it is denied")]
+fn known_issue_upstream_cut_a_follower_denies_nothing_before_its_upstream_has_noticed_a_cut() {
+    let mut tree = Tree::new(Net::new(4, 0, by_default));
+    let node = tree.follow(&[3]);
+    tree.net.nodes[3].delayed_mail = Some(Vec::new());
+    let root = published(&mut tree.net, 0..3);
+    tree.input(node, Input::Check);
+    assert!(tree.header(node, root) != Ok(None), "it is denied");
+}
+
+#[test]
+#[should_panic(expected = "it is denied")]
+fn known_issue_upstream_omits_a_follower_denies_nothing_while_an_upstream_is_down() {
+    let mut tree = Tree::new(Net::new(4, 0, by_default));
+    // Node 3 stands for a liar: it never lists the block, and has no doubt.
+    tree.net.tamper = |_, ends, message| {
+        if let (3, Control::Repair { message: Repair::Page { items, .. } }) = (ends.1, message)
+            && let swell_types::wire::repair::Items::Blocks { headers, .. } = items
+        {
+            headers.0.clear();
+        }
+        ends
+    };
+    let root = published(&mut tree.net, 0..3);
+    tree.net.stop(2);
+    let node = tree.follow(&[2, 3]);
+    assert!(tree.header(node, root) != Ok(None), "it is denied");
+}
+
+#[test]
+#[should_panic(expected = "it says to ask again")]
+fn known_issue_upstream_down_a_follower_gives_an_unnamed_header_that_its_other_upstreams_list() {
+    let mut tree = Tree::new(without_schedule(4));
+    tree.net.stop(3);
+    let root = named_and_published(&mut tree.net, 0..3);
+    tree.net.advance(10);
+    let node = tree.follow(&[0, 1, 2, 3]);
+    assert!(tree.header(node, root) == Ok(Some(1)), "it says to ask again");
+}
+
+#[test]
+fn a_follower_doubts_an_unnamed_header_for_as_long_as_it_owes_the_block() {
+    let mut tree = Tree::new(without_schedule(4));
+    tree.net.configure = only_slots_count;
+    (0..3).for_each(|node| tree.net.restart(node));
+    tree.net.stop(3);
+    let root = named_and_published(&mut tree.net, 0..3);
+    tree.net.advance(10);
+    let node = tree.follow(&[2, 3]);
+    let key = swell_types::ClaimKey::Copied(1, tree.net.config(0).key.public());
+    let longer = crate::Promise { slots: 2000, ..Default::default() };
+    tree.input(node, Input::Disk(DiskNews::Promised(root, vec![(key, longer, Duration::ZERO)])));
+    for _ in 0..15 {
+        tree.net.advance(10);
+        tree.run(2);
+    }
+    assert_eq!(tree.header(node, root), Err(Absence::CatchingUp));
+}
+
+#[test]
+fn a_host_that_returns_does_not_speak_for_the_slots_of_its_absence() {
+    let mut net = Net::new(4, 0, by_default);
+    net.run(2);
+    net.cut(0);
+    net.run(10);
+    (0..8).for_each(|_| net.advance(1));
+    net.nodes[0].is_cut_off = false;
+    net.run(10);
+    assert_eq!(words(&mut net, [1, 3]), [Some(true), Some(false)]);
+}
+
+/// What node 1 hears from the proposer, if it asks about all these slots at once.
+fn words<const N: usize>(net: &mut Net, slots: [Slot; N]) -> [Option<bool>; N] {
+    let key = net.config(0).key.public();
+    net.tick();
+    net.input(1, Input::Check);
+    slots.iter().for_each(|&slot| net.input(1, Input::AskProposer(slot, key)));
+    let (custody, members) = net.nodes[1].process.as_ref().unwrap();
+    slots.map(|slot| custody.has_heard_proposer(net.now, members, slot, key))
+}
+
+#[test]
+fn many_readers_at_once_have_the_proposers_word() {
+    let mut net = Net::new(4, 0, by_default);
+    for _ in 0..45 {
+        published(&mut net, 0..4);
+        net.advance(2);
+    }
+    let empty: [Slot; 40] = std::array::from_fn(|nth| 2 + 2 * nth as Slot);
+    assert_eq!(words(&mut net, empty), [Some(true); 40]);
+}
+
+#[test]
+fn a_proposer_gives_its_word_after_a_restart_has_undone_a_false_jump() {
+    let mut net = Net::new(4, 0, by_default);
+    (0..4).for_each(|node| net.tell(node, 100_000));
+    net.configure = |config| config.has_run = true;
+    (0..4).for_each(|node| net.stop(node));
+    (0..4).for_each(|node| net.start(node));
+    net.run(10);
+    net.advance(15);
+    assert_eq!(words(&mut net, [8]), [Some(true)]);
+}
+
+#[test]
+fn a_follower_does_not_wait_twice_for_an_upstream_that_ends_no_list() {
+    let mut tree = Tree::new(Net::new(4, 0, by_default));
+    tree.net.cut(3);
+    tree.net.wipe(3);
+    let (node, asked_at) = (tree.follow(&[1, 3]), tree.net.now);
+    tree.input(node, Input::Check);
+    let Follower { custody, members, .. } = &tree.followers[0];
+    assert!(
+        custody.dispute(asked_at, members, crate::Subject::Root(unknown()), asked_at).is_none()
+    );
+}

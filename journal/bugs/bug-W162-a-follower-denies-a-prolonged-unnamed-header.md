@@ -1,0 +1,13 @@
+# W162: a follower denies a longer retention's unnamed header
+
+**Found by** the third test of the operator's tools.
+
+**How it showed.** After the retention was lowered, a follower with an upstream down listed no block for a slot whose block it held.
+
+**Cause.** The doubt about a header ended by the present retention, though the claim on its copy lasted longer.
+
+**Fix.** The doubt lasts for as long as that claim is owed.
+
+**Test.** Its script, and `a_follower_doubts_an_unnamed_header_for_as_long_as_it_owes_the_block`.
+
+**Cost.** None.
