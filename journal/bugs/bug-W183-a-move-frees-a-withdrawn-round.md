@@ -1,4 +1,4 @@
-# W183: a clean move frees a round whose stream was withdrawn (open)
+# W183: a clean move frees a round whose stream was withdrawn
 
 **Found by** the test of the fixes of C124 and W166.
 
@@ -6,8 +6,8 @@
 
 **Cause.** A release goes by the highest slot that was used. If that is of a later height, `taken::signed` can leave the next round free. It takes a leeway of three or more.
 
-**Fix.** None. The release must also name the last round that was used in the present height.
+**Fix.** Such a release also takes the rounds of the present height that could be signed early.
 
-**Test.** `tests/bugs/moves/a_clean_move_frees_a_round_whose_stream_was_withdrawn.py`.
+**Test.** `a_release_after_an_early_block_takes_no_later_slot` in `crates/signing/tests/signer/returns.rs`.
 
-**Cost.** None.
+**Cost.** Those rounds, after such a move.

@@ -53,8 +53,9 @@ pub(crate) fn signed(last: Option<Slot>, members: &Membership) -> Taken {
         Some(last) if is_false(last, present, members) => present,
         _ => return Taken { until: last, ..Taken::default() },
     };
+    let [round, _] = members.calendar().following(present, members.leeway() - 1);
     let is_near = |&it: &Slot| members.calendar().height(it) == members.calendar().height(present);
-    Taken { until: last.filter(is_near).or(Some(present)), early_in: Some(early_in), lost_in: None }
+    Taken { until: last.filter(is_near).or(Some(round)), early_in: Some(early_in), lost_in: None }
 }
 
 /// Puts the `current` slot in the place of false ones, which would keep the key from signing for good.

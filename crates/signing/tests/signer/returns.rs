@@ -43,7 +43,7 @@ fn a_release_after_an_early_block_takes_no_later_slot() {
         start(&mut net, 0);
         net.link(0, 1..4);
         net.run(4.0);
-        assert!(!net.signs(100 + early), "{rounds} {early}");
+        assert!(!net.signs(100 + early) && !net.signs(111), "{rounds} {early}");
         assert_eq!(free.map(|it| net.signs(100 + it)), [true; 2], "{rounds} {early}");
     }
 }
