@@ -5,12 +5,11 @@ In each case, two histories look the same to the node that answers, and the prom
 | answer | one history | the other | why the node cannot refuse in both |
 |---|---|---|---|
 | *expired* of republished bytes, with no slot named | their proposer is cut off, and has sent them to nobody | it is offline | one offline validator would then end *expired* for all such gets |
-| *missing* of a root that was deleted long ago | the root had a block | it never had one | a root with no block must be called missing. With bounded space, two sets of deleted roots share a state |
 | a denial beside a restored disk | the disk's key signed after the backup, and the other signers are away or under a third | that node was down since then | after a restart of all with one validator offline, nobody could deny a block for a retention |
 
 ## What would narrow them
 
-- **Old roots.** Keeping every deleted root takes 210 MB a year in slots of 6 s, and 3.5 GB a day at 1,000 blocks a second. A wiped node would lose them all the same.
+- **Republished bytes.** A get with no slot could wait for every proposer's denial. That has not been tried.
 - **Liars in a large set.** A peer speaks for its links there. Relayed pages would let a node read two thirds at first hand, but among 1,000 that is 667 signatures at each node for each gap.
 
 ## What failed

@@ -6,7 +6,7 @@
 
 **The cause.** It remembers that many.
 
-**The fix.** None is possible. Three promises meet: *expired* of every root that the node once had, *missing* of one that it never had, and bounded memory and disk.
+**The fix.** None is possible in bounded space. Three promises meet: *expired* of every root that the node once had, *missing* of one that it never had, and bounded memory and disk.
 A node with b bits has 2^b states, and there are more histories of deleted roots than that. So two histories end in one state, and some root is in only one of them. One of its two answers is wrong.
 Its peers are bounded too, so asking them does not help. Each way round gives up one of the three:
 
@@ -19,6 +19,9 @@ of 0.05% of other roots after a month of 6 s slots, 4% after three, and 70% afte
 
 A longer list, or a filter that forgets, only moves the limit. A get that names the slot is not affected.
 
-**Tests.** `known_issue_n_keep10_…`, in `swarm/tests/debts.rs`.
+**What was done.** The first way. A root that leaves the ring goes to a hash table on disk, and a get looks there before it says *missing*.
+Peers do not look there, so a node whose own disk never had the block still says *missing*.
 
-**What it cost.** Nothing.
+**Tests.** `a_root_that_was_deleted_over_32_768_blocks_ago_is_expired`, and `known_issue_n_keep10_…` for what remains.
+
+**What it cost.** 32 to 64 bytes of disk for each block, for ever. Once the ring is full, each get that ends with *missing* reads its 1.3 MB.

@@ -10,4 +10,4 @@
 
 **Test.** `an_older_slot_of_saved_bytes_is_reported_…`, in `follower/tests.rs`.
 
-**What it cost.** Nothing. An older slot whose header first comes after a restart is reported only once something has had its block read. Test: `known_issue_n_reach6_…`.
+**What it cost.** A slot whose header first comes after a restart has its block read, which also repeats the event of the saved slot. Test: `a_restarted_follower_reports_a_missed_slot_of_bytes_that_it_has_saved`.

@@ -1,4 +1,4 @@
-# W162: a follower denies a longer retention's unnamed header
+# W162: a follower denies a longer retention's unnamed header (open)
 
 **Found by** the third test of the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Fix.** The doubt lasts for as long as that claim is owed.
 
-**Test.** Its script, and `a_follower_doubts_an_unnamed_header_for_as_long_as_it_owes_the_block`.
+**Why it is open.** The follower now says "ask again". But it goes on saying so when its last upstream returns. That has not been traced.
+
+**Test.** Its script, which is expected to fail, and `a_follower_doubts_an_unnamed_header_for_as_long_as_it_owes_the_block`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** `header` says "ask again" while a later slot is in doubt for which an emptied validator may have signed. Certificates are still given.
 
-**Test.** W138's script without `--backup`, and `no_header_is_the_latest_while_wiped_and_dead_validators_could_have_certified_a_later`.
+**Test.** W138's script without `--backup`, and an assertion in `an_emptied_signer_completes_no_quorum_for_the_slots_before_its_start`.
 
 **Cost.** While wiped and offline validators could certify a block by themselves, `/header` gives 503 for the blocks from before the wipe.
