@@ -89,8 +89,6 @@ pub struct Sets {
     built: Vec<Slot>,
     /// Those of the roster file's.
     filed: BTreeSet<Slot>,
-    /// Those that this process has from the disk alone.
-    inherited: BTreeSet<Slot>,
     /// Those that the disk is not known to have. One that is absent is written as a gap.
     unsaved: BTreeMap<Slot, Option<Arc<ValidatorSet>>>,
     /// Why they could not be written.
@@ -111,7 +109,6 @@ impl Sets {
             sequence: built.iter().map(|&slot| (slot, State::Unread(String::new()))).collect(),
             filed: built.iter().copied().filter(|_| source == Source::Roster).collect(),
             built,
-            inherited: BTreeSet::new(),
             unsaved: own.iter().map(|set| (set.first_slot, Some(set.clone().into()))).collect(),
             refusal: None,
             unlisted: Some(String::new()),
@@ -188,7 +185,6 @@ impl Sets {
         let deleted = oldest.and_then(|&oldest| self.gap_before(oldest));
         self.marks.add(Marks { deleted, ..Marks::default() });
         for slot in listing.first_slots.into_iter().chain(listing.marks.given.clone()) {
-            self.inherited.extend((!self.sequence.contains_key(&slot)).then_some(slot));
             self.sequence.entry(slot).or_insert(State::Sound);
             listing.marks.taken.remove(&slot);
         }
@@ -300,7 +296,6 @@ impl Sets {
     fn on_given(&mut self, set: Arc<ValidatorSet>, source: Source) {
         // The operator may withdraw a set of the roster's, by deleting its file too.
         let slot = set.first_slot;
-        self.inherited.remove(&slot);
         self.marks.retaken.extend(self.marks.taken.take(&slot));
         if source == Source::Roster {
             self.filed.insert(slot);
@@ -359,7 +354,6 @@ impl Sets {
             }
             for (slot, _) in self.sequence.extract_if(..save.first_kept, |_, _| true) {
                 self.marks.given.remove(&slot);
-                self.inherited.remove(&slot);
                 self.marks.taken.retain(|&it| it > slot);
                 self.marks.retaken.remove(&slot);
                 self.marks.add(Marks { deleted: Some([slot; 2]), ..Marks::default() });

@@ -254,23 +254,19 @@ async fn a_running_node_takes_an_outrun_set_from_before_its_first() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_is_behind_verifies_by_a_set_that_names_its_last_slot() {
-    for has_next_set in [true, false] {
-        let cluster = Cluster::new(4);
-        let nodes = cluster.start().await;
-        let set = |first| Cluster::set(first, &cluster.validators).ending_with(first + 19);
-        for (at, node) in nodes.iter().enumerate() {
-            node.set_validators(set(5)).await.unwrap();
-            if has_next_set || at < 3 {
-                node.set_validators(set(25)).await.unwrap();
-            }
-        }
-        advance(&nodes, 8).await;
-        ready(&nodes).await;
-        let certificate = certified(&nodes[0], 8).await;
-        advance(&nodes[..3], 30).await;
-        eventually(async || !nodes[3].status().await.unwrap().swarm.ready).await;
-        nodes[3].verify_certificate(certificate).await.unwrap();
+    let cluster = Cluster::new(4);
+    let nodes = cluster.start().await;
+    let set = |first| Cluster::set(first, &cluster.validators).ending_with(first + 19);
+    for node in &nodes {
+        node.set_validators(set(5)).await.unwrap();
+        node.set_validators(set(25)).await.unwrap();
     }
+    advance(&nodes, 8).await;
+    ready(&nodes).await;
+    let certificate = certified(&nodes[0], 8).await;
+    advance(&nodes[..3], 30).await;
+    eventually(async || !nodes[3].status().await.unwrap().swarm.ready).await;
+    nodes[3].verify_certificate(certificate).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -98,12 +98,8 @@ impl Membership {
     /// The validator set of `slot`, if peers have named it, or its last slot leaves room for no other.
     /// Only such a set can show that another node's certificate is true or forged.
     pub fn known_set(&self, slot: Slot) -> Option<&std::sync::Arc<Epoch>> {
-        // Peers that have only gone on to a later set say nothing against this one.
-        let Standing { is_outvoted, unknown_set_from, .. } = self.standing;
         self.schedule_of(slot).filter(|epoch| match epoch.last_slot() {
-            Some(last) => {
-                self.has_sole_set(slot) && (!is_outvoted || unknown_set_from > Some(last))
-            }
+            Some(_) => self.has_sole_set(slot) && !self.standing.is_outvoted,
             None => {
                 self.may_certify(epoch, slot)
                     && self.named.is_some_and(|[from, until]| (from..=until).contains(&slot))

@@ -22,7 +22,8 @@ impl Driver {
     /// A set that peers have withdrawn, and that only this node's disk has brought back.
     fn withdrawn_set(&self) -> Option<Slot> {
         let (named, sets) = (self.swarm().live().members().withdrawn_set(), &self.sets);
-        named.filter(|it| sets.inherited.contains(it) && !sets.marks.retaken.contains(it))
+        // A withdrawal names only a slot, so a set that the chain gave here may be the right one.
+        named.filter(|it| sets.is_left_out(*it) && !sets.marks.retaken.contains(it))
     }
 
     /// True if a withdrawn set has left the disk, so that a restart is rid of it. There is no answer while
