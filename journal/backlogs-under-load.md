@@ -5,7 +5,7 @@ Two defects came of it: [M40](bugs/bug-M40-later-blocks-pass-a-long-one-for-ever
 
 ## What each change gave
 
-These are the longest waits in seconds, on one seed each.
+These are the longest waits in seconds, on one seed each. The first table's last column is of an earlier rule, which a flood could abuse. The present one helps less, and these three were not run again.
 
 | uneven blocks | before | a starved block asks, and gets no margins | and is passed for 6 s at most |
 |---|--:|--:|--:|

@@ -51,3 +51,16 @@ fn margins_do_not_take_the_link_of_a_node_that_catches_up() {
         events = [{ at_s = 4, for_s = 7, do = 'kill', who = { class = 'slow', count = 1 } }]";
     beside_fast_links(2, text).holds(&["P2a", "P2c"]);
 }
+
+#[test]
+fn a_flood_that_just_fills_the_slow_links_stays_behind_honest_blocks() {
+    let text = "node = { slot_s = 1 }
+        adversaries = [{ who = { class = 'fast', count = 3 }, tactics = [{ do = 'honest' }] }]
+        [blocks]
+        count = 30
+        proposers_per_slot = 3
+        size_mb = 0.07
+        by_attackers = { per_slot = 1, size_mb = 0.44 }";
+    let slowest_s = beside_fast_links(1, text).summary.max_s.unwrap();
+    assert!(slowest_s < 2.0, "an honest block took {slowest_s} s");
+}

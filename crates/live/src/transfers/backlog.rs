@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use super::inflow::missing;
 use super::quota::WIRE_COST;
-use super::scheduler::Tier;
+use super::scheduler::{DEADLINE, Tier};
 use super::transfer::Transfer;
 use super::{Env, Transfers};
 use crate::Time;
@@ -120,10 +120,11 @@ impl Transfers {
     }
 
     /// True if clients wait for old or late blocks while live ones load the link. Peers then send this node no margins.
+    /// Long slots have pauses for old blocks, and their live ones need margins to be on time.
     pub fn is_behind(&self, now: Time, env: &Env) -> bool {
         let live = || self.memory.iter().filter(|it| it.is_live() && it.has_quota());
         let late = OVERDUE.max(2 * env.peers.members.slot_duration());
-        let has_old = self.in_line().next().is_some();
+        let has_old = self.in_line().next().is_some() && usual_delay(env) <= DEADLINE;
         live().any(|it| has_old || (it.fetcher().is_some() && it.age(now) > late))
     }
 

@@ -99,6 +99,8 @@ pub(crate) struct Transfers {
     long: Vec<BlockId>,
     /// The block that was last given a place in the queue.
     last_queued: Option<Alias>,
+    /// When a late block in excess may next join the others.
+    promote_at: Time,
     turns: Turns,
     agenda: Agenda,
     /// A proof that has just gone and is to go once more, and when that was.
@@ -139,6 +141,7 @@ impl Transfers {
             agenda: Agenda::default(),
             repeat: None,
             last_queued: None,
+            promote_at: Time::ZERO,
             ledbat: Ledbat::new(millis(tuning.downlink.old_delay_ms)),
             room: Room::ForAny,
             window_full_at: Time::ZERO,

@@ -11,6 +11,9 @@ use crate::transfers::{Env, Transfers};
 use crate::tunable::millis;
 use crate::{BlockId, Time};
 
+/// From this load on, margins and messages fill the slowest links.
+const FULL_LOAD: f64 = 0.9;
+
 impl Transfers {
     /// A slot has begun, and the blocks that came ahead of it join the queue. So they have gained nothing.
     pub fn on_slot(&mut self, now: Time, env: &Env) {
@@ -23,21 +26,26 @@ impl Transfers {
         self.shares.on_slot(now, &env.peers.members);
     }
 
-    /// Lets no further block pass one in excess that has waited for half of the promised 12 s. If the links cannot carry
-    /// all blocks, some must be late, and those in excess stay behind.
+    /// Lets no further block pass one in excess that has waited for half of the promised 12 s. That stops while the
+    /// links are full, and such blocks have half of the time at most, so a flood builds no queue in front of the others.
     pub(in crate::transfers) fn promote_late(&mut self, now: Time, env: &Env) {
         let load = self.load.mean(now, env.peers.members.slot_duration(), self.tuning.quota);
-        if load >= 1.0 || env.overlays.is_overloaded(now) {
+        if now < self.promote_at || load >= FULL_LOAD || env.overlays.is_overloaded(now) {
             return;
         }
-        self.memory.change_where(
-            |it| it.ticket().is_some_and(Ticket::is_excess) && it.age(now) > LOADED_PATIENCE,
-            |it| {
-                let Some(ticket) = it.ticket() else { return };
-                let position = Ticket::at(now.before(it.age(now))).position;
-                it.set_ticket(Ticket { position, ..ticket });
-            },
-        );
+        let is_late = |it: &&Transfer| {
+            it.ticket().is_some_and(|it| it.is_excess() && !it.is_oversized)
+                && it.age(now) > LOADED_PATIENCE
+                && (it.fetcher().is_some() || it.is_owed())
+        };
+        let oldest = self.memory.iter().find(is_late).map(Transfer::id);
+        if let Some(block) = oldest.and_then(|id| self.memory.get_mut(id))
+            && let Some(ticket) = block.ticket()
+        {
+            let position = Ticket::at(now.before(block.age(now))).position;
+            block.set_ticket(Ticket { position, ..ticket });
+            self.promote_at = now + 2 * time_at(block, pace(env));
+        }
     }
 
     /// Gives a slice its place among those of the slot's other proposers.
