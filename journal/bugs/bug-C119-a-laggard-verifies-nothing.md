@@ -6,7 +6,7 @@
 
 **Cause.** Verifying had the conditions of certifying, under which a node that is behind trusts only its peers' present set.
 
-**Fix.** A set that names its last slot verifies unless the node is outvoted. Peers that have merely gone on to a later set do not count against it.
+**Fix.** A set that names its last slot verifies unless the node is outvoted.
 
 **Test.** `a_node_that_is_behind_verifies_by_a_set_that_names_its_last_slot`.
 

@@ -1,4 +1,4 @@
-# W169: a backup brought back a chain's withdrawn epoch
+# W169: a backup brought back a chain's withdrawn epoch (open)
 
 **Found by** the test of the fixes to retention and sets.
 
@@ -6,8 +6,6 @@
 
 **Cause.** Only a roster's epochs left a mark, and no node copied a peer's.
 
-**Fix.** Every set leaves the mark, and a node copies the last withdrawal that over a third have named. Any set that a process has from its disk alone can be dropped, unless `SLOT.retaken` shows that it was given after the withdrawal.
+**Why it is open.** New disks now copy the last withdrawal. Dropping a chain's sets was built too, and undone for [L70](bug-L70-a-withdrawal-deletes-the-right-set.md). A withdrawal would have to name the set's fingerprint.
 
-**Test.** `an_old_disk_loses_a_chains_withdrawn_set_though_its_peers_have_new_disks`.
-
-**Cost.** A node that drops a chain's set needs a restart, which its status asks for.
+**Test.** Its script and `known_issue_w169_…`, which are expected to fail.
