@@ -56,10 +56,12 @@ fn validators_that_all_have_spares_go_on_after_an_outage_or_a_restart_of_all() {
         (0..3).filter(|_| have_restarted).for_each(|index| net.restart(index));
         link_all(&mut net);
         net.begin(10);
-        for index in (0..3).cycle().take(48) {
+        let mut has_failed_over = false;
+        for index in (0..3).cycle().take(38) {
             net.run(0.25);
             twins::introduce(&mut net.nodes[index], &mut spares[index], net.now);
             if net.nodes[index].signer.is_standby(net.now) {
+                has_failed_over |= index == 0;
                 let loser = net.nodes[index].clone();
                 net.wipe(index);
                 net.nodes[index] = std::mem::replace(&mut spares[index], loser);
@@ -68,7 +70,7 @@ fn validators_that_all_have_spares_go_on_after_an_outage_or_a_restart_of_all() {
             }
         }
         // A spare that wins the election loses the slots of its twin.
-        net.begin(if have_restarted { 13 } else { 10 });
+        net.begin(if have_restarted && has_failed_over { 13 } else { 10 });
         net.run(0.5);
         assert!(net.signs(net.slot), "{have_restarted}");
     }

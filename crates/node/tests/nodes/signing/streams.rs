@@ -13,6 +13,11 @@ async fn begun(node: &swell_node::Node, slot: u64) -> swell_node::StreamWriter {
 
 #[tokio::test]
 async fn a_streamed_round_is_not_signed_again_after_the_guard_is_lost() {
+    refuses_a_streamed_round(false).await;
+    refuses_a_streamed_round(true).await;
+}
+
+async fn refuses_a_streamed_round(is_guard_deleted: bool) {
     let cluster = Cluster::new(2);
     let start = |index| {
         let set = Cluster::set(0, &cluster.validators).taking(Turns::Told);
@@ -28,13 +33,17 @@ async fn a_streamed_round_is_not_signed_again_after_the_guard_is_lost() {
     begin([&node, &peer], 212).await;
     drop(begun(&node, 212).await);
     node.shutdown().await;
-    std::fs::write(cluster.data_dir(0).join("guard"), "").unwrap();
+    let guard = cluster.data_dir(0).join("guard");
+    if is_guard_deleted { std::fs::remove_file(guard) } else { std::fs::write(guard, "") }.unwrap();
 
     let node = start(0);
     for slot in [200, 212] {
         begin([&node, &peer], slot).await;
         let refusal = node.publish(slot, "another block").await;
-        assert!(matches!(refusal, Err(Error::Guard(_))), "it signs slot {slot}");
+        // A directory with a new guard looks like a copy, so the signer may refuse first.
+        let is_refused = matches!(refusal, Err(Error::Guard(_)))
+            || (is_guard_deleted && matches!(refusal, Err(Error::Publish(_))));
+        assert!(is_refused, "slot {slot}: {:?}", refusal.err());
     }
 }
 
