@@ -669,18 +669,6 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 
 ## Found at `2e02cc78`, and since
 
-- [N-late1: a fetch that waits for its turn is taken to be starved](bug-N-late1-a-fetch-that-waits-for-its-turn-is-taken-to-be-starved.md)
-- [N-links1: the search for a dead proposer's block holds links that have no use](bug-N-links1-a-dead-proposers-block-holds-links.md)
-- [N-narrow1: a flood of requests keeps finished blocks in memory](bug-N-narrow1-a-flood-keeps-finished-blocks-in-memory.md)
-- [N-late2: a restarted node finds ten blocks a second](bug-N-late2-a-restarted-node-finds-ten-blocks-a-second.md)
-- [N-narrow2: a proposer is silent after a loss](bug-N-narrow2-a-proposer-is-silent-after-a-loss.md)
-- [N-late3: the checker charges a proposer for a long refill](bug-N-late3-the-checker-charges-a-proposer-for-a-long-refill.md)
-- [N-narrow3: a backlog hides mute providers](bug-N-narrow3-a-backlog-hides-mute-providers.md)
-- [N-late4: forwarders never ask the proposer for its share](bug-N-late4-forwarders-never-ask-the-proposer-for-its-share.md)
-- [N-narrow4: a returning node holds up the next block](bug-N-narrow4-a-returning-node-holds-up-the-next-block.md)
-- [N-late5: a follower's repairs push out its live blocks](bug-N-late5-a-followers-repairs-push-out-its-live-blocks.md)
-- [N-late6: behind NAT certificates of receipts fall behind the chain](bug-N-late6-behind-nat-certificates-of-receipts-fall-behind-the-chain.md)
-- [N-late7: a follower's many wishes end all its certificates](bug-N-late7-a-followers-many-wishes-end-all-its-certificates.md)
 - [L24: a replay that read its blocks had a supplied block deleted early](bug-L24-a-replay-dates-a-pin-anew.md)
 - [L25: the upgrade dropped a pin's slot](bug-L25-the-upgrade-drops-a-pins-slot.md)
 - [L26: a supply's wait for its sync came off its retention](bug-L26-a-slow-sync-counts-as-age.md)
@@ -719,7 +707,15 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [L60: a drain forgot its debts at its peers' false slot](bug-L60-a-drain-forgets-at-a-false-slot.md)
 - [L61: replaced disks lost the blocks of a longer retention](bug-L61-new-disks-lose-earlier-blocks.md)
 - [L62: a disk that was lost as the retention was lowered forgot its supply](bug-L62-a-disk-lost-at-the-lowering.md)
-- [L63: disks that are replaced soon after a lowered retention lose its blocks (open)](bug-L63-disks-that-are-replaced-soon-after-a-lowered-retention-lose-its-blocks.md)
+- [L63: disks that were replaced soon after a lowered retention lost its blocks](bug-L63-disks-that-are-replaced-soon-after-a-lowered-retention-lose-its-blocks.md)
+- [L64: disks that were replaced as the retention was lowered lost its blocks](bug-L64-disks-replaced-as-the-retention-is-lowered.md)
+- [L65: a retention that is lowered at the upgrade deletes confirmed blocks (open)](bug-L65-a-retention-lowered-at-the-upgrade.md)
+- [L66: a supply in a cut was forgotten with the disk](bug-L66-a-supply-in-a-cut.md)
+- [L67: a supply counted from a slot that the chain had long left](bug-L67-a-supply-in-an-untold-slot.md)
+- [L68: a drain cut the term of a supply that named a slot far ahead](bug-L68-a-drain-cuts-a-named-slot.md)
+- [L69: a disk that was lost just after a supply forgot its named slot](bug-L69-a-lost-disk-forgets-a-named-slot.md)
+- [L70: a withdrawal deleted the right set at other nodes](bug-L70-a-withdrawal-deletes-the-right-set.md)
+- [L71: a drain cuts a named slot that only its own node was told (open)](bug-L71-a-drain-cuts-a-slot-that-one-node-was-told.md)
 - [K1: a wiped node was ready before it had read its peers' lists](bug-K1-ready-by-a-timeout.md)
 - [K2: a wiped node of a large set was ready with no custody](bug-K2-ready-with-no-custody-in-a-large-set.md)
 - [K3: keepers acknowledge a pin that they have not written, and deny one that they cannot read](bug-K3-keepers-acknowledge-unwritten-pins.md)
@@ -737,6 +733,10 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [K15: an outvoted leaver confirmed a supply](bug-K15-a-supply-at-an-outvoted-leaver.md)
 - [K16: a lower retention shut out a leaver that still owed a supply](bug-K16-a-lower-retention-shuts-out-a-leaver.md)
 - [K17: a leaver whose chain lagged confirmed a supply](bug-K17-a-lagging-leavers-supply.md)
+- [K18: replaced disks shut out a leaver that owes a longer supply (open)](bug-K18-replaced-disks-shut-out-a-leaver.md)
+- [K19: a lower retention shuts out a leaver whose set is not in memory (open)](bug-K19-a-leavers-set-is-not-in-memory.md)
+- [K20: a spell of loss leaves a node's supplies out of reach (open)](bug-K20-a-spell-of-loss-stalls-supplies.md)
+- [K21: a frequent proposer stays unready after a cut (open)](bug-K21-a-frequent-proposer-stays-unready-after-a-cut.md)
 - [S1: a spare signed the slot that its twin had just signed or streamed](bug-S1-a-spare-signs-its-twins-slot.md)
 - [S2: a process had a quorum before it met its twin](bug-S2-two-quorums-of-one-key.md)
 - [S3: a host that woke from a suspend signed its spare's slot](bug-S3-a-suspend-was-no-pause.md)
@@ -759,12 +759,18 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [S20: in a large set, a spare that started in a minority signed beside its twin](bug-S20-a-lease-that-nobody-granted.md)
 - [S21: a copy of a running node's files was taken for its heir](bug-S21-a-copy-was-an-heir.md)
 - [S24: a second short partition lets both twins sign](bug-S24-a-second-short-partition-lets-both-twins-sign.md)
-- [S25: a backup that is restored in place signs again (open)](bug-S25-a-backup-that-is-restored-in-place-signs-again.md)
-- [S26: a peer that was down lets a backup sign again (open)](bug-S26-a-peer-that-was-down-lets-a-backup-sign-again.md)
-- [S27: a new host ignores a voter that withholds its slot (open)](bug-S27-a-new-host-ignores-a-voter-that-withholds-its-slot.md)
-- [S28: a large set's backup signs beside its original (open)](bug-S28-a-large-sets-backup-signs-beside-its-original.md)
-- [S29: voters that are told their slot late give it twice (open)](bug-S29-voters-that-are-told-their-slot-late-give-it-twice.md)
-- [S30: spares that restart in a partition grant each other their keys (open)](bug-S30-spares-that-restart-in-a-partition-grant-each-other-their-keys.md)
+- [S25: a backup that is restored in place signs again](bug-S25-a-backup-that-is-restored-in-place-signs-again.md)
+- [S26: a peer that was down lets a backup sign again](bug-S26-a-peer-that-was-down-lets-a-backup-sign-again.md)
+- [S27: a new host ignores a voter that withholds its slot](bug-S27-a-new-host-ignores-a-voter-that-withholds-its-slot.md)
+- [S28: a large set's backup signs beside its original](bug-S28-a-large-sets-backup-signs-beside-its-original.md)
+- [S29: voters that are told their slot late give it twice](bug-S29-voters-that-are-told-their-slot-late-give-it-twice.md)
+- [S30: spares that restart in a partition grant each other their keys](bug-S30-spares-that-restart-in-a-partition-grant-each-other-their-keys.md)
+- [S31: hosts that returned in a partition signed beside their spares](bug-S31-returning-hosts-signed-beside-their-spares.md)
+- [S32: a large set's backup signed once it was restarted](bug-S32-a-large-sets-backup-signed-after-a-restart.md)
+- [S33: a large set's old host signed a slot again after a move](bug-S33-a-large-sets-old-host-signed-again.md)
+- [S34: a third spare let returning hosts sign beside their own](bug-S34-a-third-spare-let-returning-hosts-sign.md)
+- [S35: hosts that stopped while their spares were down signed beside them](bug-S35-hosts-that-stopped-without-their-spares-signed.md)
+- [S36: hosts whose spares were stopped cleanly sign beside them (open)](bug-S36-sole-hosts-sign-beside-their-spares.md)
 - [W34: a node that missed a named round says that it had no block](bug-W34-a-missed-round-had-no-block.md)
 - [W35: a fast chain's slot is called expired while its block is owed](bug-W35-a-fast-chains-slot-was-expired.md)
 - [W36: a fast chain's block of a node's downtime has no certificate](bug-W36-no-certificate-for-a-copy.md)
@@ -814,7 +820,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [W79: a forked Python client gives another root's block](bug-W79-a-forked-python-client.md)
 - [W80: a reader beyond the memory limit](bug-W80-a-reader-beyond-the-memory-limit.md)
 - [W81: a sole validator reports a backlog](bug-W81-a-sole-validators-backlog.md)
-- [W82: a backup brings back a withdrawn epoch (open)](bug-W82-a-backup-brings-back-a-withdrawn-epoch.md)
+- [W82: a backup brings back a withdrawn epoch](bug-W82-a-backup-brings-back-a-withdrawn-epoch.md)
 - [W83: a reload takes a foreign epoch](bug-W83-a-reload-takes-a-foreign-epoch.md)
 - [W84: followers and nodes behind NAT did not hear of a set that they lacked](bug-W84-missed-sets-at-followers-and-behind-nat.md)
 - [W85: a paused node judged certificates of the slots that it had slept through](bug-W85-a-paused-node-judges-later-slots.md)
@@ -849,13 +855,13 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [W116: a follower calls a round abandoned that its upstream skipped](bug-W116-a-follower-abandons-a-skipped-round.md)
 - [W117: a lagging proposer certifies a block that was called abandoned](bug-W117-a-lagging-proposer.md)
 - [W118: a restarted node has no set for a retained certificate](bug-W118-a-restarted-node-has-no-set-for-a-retained-certificate.md)
-- [W119: after a restart, a fast chain's empty slot is called expired (open)](bug-W119-an-empty-slot-is-called-expired.md)
+- [W119: after a restart, a fast chain's empty slot is called expired](bug-W119-an-empty-slot-is-called-expired.md)
 - [W120: a round that is listed early raises no `available`](bug-W120-an-early-round-raises-no-available.md)
 - [W121: in a large set, those that skip a round call its block abandoned](bug-W121-a-large-set-abandons-a-skipped-round.md)
 - [W123: a cut ends verifying by a retained set](bug-W123-a-cut-ends-verifying-by-a-retained-set.md)
 - [W124: a wiped node hides a header by an older set](bug-W124-a-wiped-node-hides-a-header-by-an-older-set.md)
 - [W125: a roster without its past denies blocks](bug-W125-a-roster-without-its-past-denies-blocks.md)
-- [W126: a wiped node denies a named header (open)](bug-W126-a-wiped-node-denies-a-named-header.md)
+- [W126: a wiped node denies a named header](bug-W126-a-wiped-node-denies-a-named-header.md)
 - [W127: a failed Go stream reads on](bug-W127-a-failed-go-stream-reads-on.md)
 - [W128: a leaver denies a header to a call for its certificate](bug-W128-a-leaver-denies-a-header-to-a-certificate-call.md)
 - [W130: a validator with 70% accepts an unnamed header on its only peer's word](bug-W130-a-rich-validator-takes-a-liars-header.md)
@@ -863,7 +869,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [W132: a second start makes a wiped signer vouch against its block](bug-W132-a-second-start-makes-a-wiped-signer-vouch.md)
 - [W133: a reader that knows no proposer calls a cut-off one's block abandoned](bug-W133-a-reader-that-knows-no-proposer-calls-a.md)
 - [W134: a spare says that its cut-off twin had no block](bug-W134-a-spare-says-that-its-cutoff-twin-had.md)
-- [W135: a cut in mid-stream is called abandoned (open)](bug-W135-a-cut-in-mid-stream-is-called-abandoned.md)
+- [W135: a cut in mid-stream is called abandoned](bug-W135-a-cut-in-mid-stream-is-called-abandoned.md)
 - [W136: behind NAT, a liar's link hides a cut for ten seconds](bug-W136-behind-nat-a-liars-link-hides-a-cut.md)
 - [W137: a joiner that is asked while it starts answers from older lists](bug-W137-a-joiner-that-is-asked-while-it-starts.md)
 - [W138: a signer's old or new disk hides the latest header (open)](bug-W138-an-old-or-new-disk-hides-the-latest-header.md)
@@ -871,16 +877,47 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [W140: a wiped node certifies by an older set](bug-W140-a-false-certificate-by-an-older-set.md)
 - [W141: nodes vouch across a set that they lack](bug-W141-nodes-vouch-across-a-set-that-they-lack.md)
 - [W142: a repeated block's certificate is denied](bug-W142-a-repeated-blocks-certificate-is-denied.md)
-- [W143: a fast chain's wiped node calls a leaver's supply missing (open)](bug-W143-a-wiped-node-calls-a-leavers-supply-missing.md)
-- [W144: a rich validator verifies by no outrun set (open)](bug-W144-a-rich-validator-has-no-set-after-a-restart.md)
-- [W145: beyond 200 sets, a wiped node denies retained headers (open)](bug-W145-a-wiped-node-denies-headers-beyond-200-sets.md)
+- [W143: a fast chain's wiped node calls a leaver's supply missing](bug-W143-a-wiped-node-calls-a-leavers-supply-missing.md)
+- [W144: a rich validator verifies by no outrun set](bug-W144-a-rich-validator-has-no-set-after-a-restart.md)
+- [W145: beyond 200 sets, a wiped node denies retained headers](bug-W145-a-wiped-node-denies-headers-beyond-200-sets.md)
 - [W146: a failed Go stream reads on in a wrapped buffer](bug-W146-a-failed-go-stream-of-joined-buffers.md)
 - [W147: Python streams other bytes than its source gives](bug-W147-python-streams-other-bytes.md)
-- [W148: a returning node calls a block of a longer retention expired (open)](bug-W148-a-returning-node-calls-a-block-of-a-longer-retention-expired.md)
-- [W149: a reader that names the proposer abandons a skipped round (open)](bug-W149-a-reader-that-names-the-proposer-abandons-a-skipped-round.md)
-- [W150: a rich validator denies what its spare has certified (open)](bug-W150-a-rich-validator-denies-what-its-spare-has-certified.md)
-- [W151: a wiped proposer that restarts says that it had no block (open)](bug-W151-a-wiped-proposer-that-restarts-says-that-it-had-no-block.md)
-- [W152: a follower of a leaver and a stalled validator denies headers (open)](bug-W152-a-follower-of-a-leaver-and-a-stalled-validator-denies-headers.md)
+- [W148: a returning node called a block of a longer retention expired](bug-W148-a-returning-node-calls-a-block-of-a-longer-retention-expired.md)
+- [W149: a reader that names the proposer abandons a skipped round](bug-W149-a-reader-that-names-the-proposer-abandons-a-skipped-round.md)
+- [W150: a rich validator denies what its spare has certified](bug-W150-a-rich-validator-denies-what-its-spare-has-certified.md)
+- [W151: a wiped proposer that restarts says that it had no block](bug-W151-a-wiped-proposer-that-restarts-says-that-it-had-no-block.md)
+- [W152: a follower of a leaver and a stalled validator denies headers](bug-W152-a-follower-of-a-leaver-and-a-stalled-validator-denies-headers.md)
+- [W153: a raised retention revived deleted headers as missing blocks](bug-W153-a-raised-retention-revives-deleted-headers.md)
+- [W154: replaced disks denied what had expired before a raised retention](bug-W154-replaced-disks-deny-what-had-expired.md)
+- [W155: a retention that is raised at the upgrade denies expired blocks (open)](bug-W155-a-retention-raised-at-the-upgrade.md)
+- [W156: a follower with one upstream down denied a longer retention's blocks](bug-W156-a-follower-denies-a-longer-retentions-blocks.md)
+- [W157: a joiner or leaver that is one slot off denies a header](bug-W157-a-joiner-or-leaver-one-slot-off-denies-a-header.md)
+- [W158: a cancelled Go stream had half a block signed](bug-W158-a-cancelled-go-stream.md)
+- [W159: a repeated publish was out of turn on a new disk](bug-W159-a-repeated-publish-was-out-of-turn.md)
+- [W160: a node denies a header before it has noticed a cut](bug-W160-a-denial-just-after-a-cut.md)
+- [W161: a replaced disk had no set for a longer retention's certificate](bug-W161-no-set-for-a-longer-term.md)
+- [W162: a follower denies a longer retention's unnamed header (open)](bug-W162-a-follower-denies-a-prolonged-unnamed-header.md)
+- [W163: a node that is cut off in mid-block calls it missing](bug-W163-a-block-cut-off-half-way-is-called-missing.md)
+- [W164: a node that gets only short packets denies headers](bug-W164-a-path-for-short-packets-only.md)
+- [W165: by the clock, a replaced disk called an owed slot expired](bug-W165-a-replaced-disk-calls-an-owed-slot-expired.md)
+- [W166: a new disk signed a block over an abandoned stream](bug-W166-a-new-disk-signed-over-a-stream.md)
+- [W167: the last node to raise its retention called an empty slot expired](bug-W167-the-last-node-to-raise-its-retention.md)
+- [W168: a plain upgrade called a retained supply's slot expired](bug-W168-a-plain-upgrade-calls-a-supply-expired.md)
+- [W169: a backup brought back a chain's withdrawn epoch (open)](bug-W169-a-withdrawn-epoch-by-other-routes.md)
+- [W170: a restarted proposer publishes in a slot that it called unused (open)](bug-W170-a-proposer-forgets-its-word.md)
+- [W171: a host that returns calls its spare's block abandoned](bug-W171-a-host-speaks-for-its-spares-slots.md)
+- [W172: the current slot's certificate is denied just after a cut](bug-W172-a-certificate-is-denied-just-after-a-cut.md)
+- [W173: the first of two broken streams is never abandoned](bug-W173-the-first-of-two-broken-streams-is-missing.md)
+- [W174: after a false jump no empty slot is abandoned](bug-W174-no-word-after-a-false-jump.md)
+- [W175: many readers at once are told *missing* of empty slots](bug-W175-many-readers-are-told-missing.md)
+- [W176: a wiped signer hides the latest header](bug-W176-a-wiped-signer-hides-the-latest-header.md)
+- [W177: a new host with no grant calls the old host's blocks abandoned (open)](bug-W177-a-host-with-no-grant-gives-its-word.md)
+- [W178: a validator behind NAT denies a header just after a cut (open)](bug-W178-a-denial-behind-nat-just-after-a-cut.md)
+- [W179: a wiped proposer calls the chain's first block abandoned (open)](bug-W179-a-wiped-proposer-abandons-the-first-block.md)
+- [W180: an outvoted node called a true certificate forged](bug-W180-an-outvoted-node-verifies.md)
+- [W181: a backup brings back the first of two withdrawn epochs (open)](bug-W181-the-first-of-two-withdrawn-epochs.md)
+- [W182: a replay lists a deleted block's slot as empty (open)](bug-W182-a-replay-lists-a-deleted-slot-as-empty.md)
+- [W183: a clean move frees a round whose stream was withdrawn](bug-W183-a-move-frees-a-withdrawn-round.md)
 - [C29: slices used up the aliases, and every node aborted](bug-C29-slices-use-up-the-aliases.md)
 - [C30: a search for a certificate outlived its validator set](bug-C30-a-search-outlives-its-set.md)
 - [C31: a large buffer started a pool of threads](bug-C31-a-buffer-starts-threads.md)
@@ -960,10 +997,31 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [C109: no takeover while small or open validators are down](bug-C109-no-takeover-while-small-or-open-validators-are-down.md)
 - [C110: a peer's new disk halts a told chain](bug-C110-a-peers-new-disk-halts-a-told-chain.md)
 - [C111: nested certificates take seventy times their size](bug-C111-nested-certificates-take-seventy-times-their-size.md)
-- [C112: a key that moves in a stopped network refuses its told slot (open)](bug-C112-a-key-that-moves-in-a-stopped-network-refuses-its-told-slot.md)
-- [C113: a peer that missed a move withholds a later slot (open)](bug-C113-a-peer-that-missed-a-move-withholds-a-later-slot.md)
-- [C114: one peer's restart makes a new disk halt a large told chain (open)](bug-C114-one-peers-restart-makes-a-new-disk-halt-a-large-told-chain.md)
-- [C115: a round that only a few have entered never ends (open)](bug-C115-a-round-that-only-a-few-have-entered-never-ends.md)
+- [C112: a key that moves in a stopped network refuses its told slot](bug-C112-a-key-that-moves-in-a-stopped-network-refuses-its-told-slot.md)
+- [C113: a peer that missed a move withholds a later slot](bug-C113-a-peer-that-missed-a-move-withholds-a-later-slot.md)
+- [C114: one peer's restart makes a new disk halt a large told chain](bug-C114-one-peers-restart-makes-a-new-disk-halt-a-large-told-chain.md)
+- [C115: a round that only a few have entered never ends](bug-C115-a-round-that-only-a-few-have-entered-never-ends.md)
+- [C116: a refused supply stopped the CometBFT example's events](bug-C116-a-refused-supply-blocks-the-example.md)
+- [C117: a follower's reader never ends on an idle told chain](bug-C117-a-followers-reader-waits-on-an-idle-chain.md)
+- [C118: a chain that replayed expired slots could not supply their blocks](bug-C118-a-replaying-chain-cannot-supply.md)
+- [C119: a node that missed an epoch's end verified no certificate of its own set](bug-C119-a-laggard-verifies-nothing.md)
+- [C120: a power cut cost a validator 22 s](bug-C120-a-power-cut-cost-22-seconds.md)
+- [C121: a key that had met a spare lost a slot that began in an outage](bug-C121-a-spare-cost-a-slot-that-began-in-an-outage.md)
+- [C122: a spare is never ready if half of the validators are behind NAT](bug-C122-a-spare-is-never-ready-beside-nat.md)
+- [C123: validators that were restored together refused each other](bug-C123-restored-validators-refused-each-other.md)
+- [C124: an early block cost a clean move later slots](bug-C124-an-early-block-cost-a-move-later-slots.md)
+- [C125: a restart of all its peers cost a key with a spare its slot](bug-C125-a-restart-of-all-peers-cost-a-key-its-slot.md)
+- [C126: the last node to stop lost its slot when its directory moved](bug-C126-the-last-node-to-stop-lost-its-slot.md)
+- [C127: a new host waits beside a validator whose spare has crashed (open)](bug-C127-a-new-host-waits-beside-a-silent-spare.md)
+- [C128: peers that moved after their blocks cost a proposer its slot](bug-C128-moves-left-gaps-in-witnesses.md)
+- [C129: a plain upgrade inferred a long retention, and stalled the drain](bug-C129-a-plain-upgrade-stalls-the-drain.md)
+- [C130: two clean restarts withhold a certified block's header](bug-C130-restarts-withhold-a-header.md)
+- [C131: one unready upstream makes a follower's denials take up to 10 s](bug-C131-a-followers-denials-take-ten-seconds.md)
+- [C132: a key with a spare loses the told slot in which a joiner starts (open)](bug-C132-a-joiner-costs-a-key-with-a-spare-a-slot.md)
+- [C133: an early block cost a young chain later slots](bug-C133-an-early-block-halted-a-young-chain.md)
+- [C134: restarted keys without their spares and a new host wait for each other (open)](bug-C134-retired-keys-and-a-new-host-wait.md)
+- [C135: an early block and a move cost a young chain with rounds later heights (open)](bug-C135-an-early-block-halts-a-young-chain-with-rounds.md)
+- [C136: a liar that names a later slot stalls a drain (open)](bug-C136-a-liars-slot-stalls-a-drain.md)
 - [M23: missed blocks wait behind later ones until they expire](bug-M23-missed-blocks-wait-behind-later-ones-until-they-expire.md)
 - [M24: a follower at half load gets no old block](bug-M24-a-follower-at-half-load-gets-no-old-block.md)
 - [M25: validators that keep only their lanes never sign a certificate](bug-M25-a-lane-never-signed.md)
@@ -974,7 +1032,14 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [M30: a follower gets only forty certificates a second](bug-M30-a-follower-gets-only-forty-certificates-a-second.md)
 - [M31: a leaver is told to ask again for ever](bug-M31-a-leaver-is-told-to-ask-again-for-ever.md)
 - [M32: a follower's reader falls ever further behind with 30% offline](bug-M32-a-followers-reader-falls-ever-further-behind-with.md)
+- [M35: a follower's backlog comes out of order](bug-M35-a-followers-backlog-comes-out-of-order.md)
 - [M38: one outage uses up both bursts that test a downlink](bug-M38-one-outage-uses-up-both-bursts.md)
+- [M39: a spell of loss stalls a proposer's blocks long afterwards (open)](bug-M39-a-spell-of-loss-stalls-a-proposers-blocks.md)
+- [M40: later blocks pass a long one for ever (narrowed)](bug-M40-later-blocks-pass-a-long-one-for-ever.md)
+- [M41: margins take the link of a node that catches up (narrowed)](bug-M41-margins-take-the-link-of-a-node-that-catches-up.md)
+- [M44: a block over a node's limit has its event late](bug-M44-a-block-over-the-limit-has-its-event-late.md)
+- [M45: a follower that falls behind completes few blocks (open)](bug-M45-a-follower-that-falls-behind-completes-few-blocks.md)
+- [M46: late blocks on equal links at two thirds load (open)](bug-M46-late-blocks-on-equal-links.md)
 - [O1: a founder's spare displaced the active process](bug-O1-a-founders-spare-took-over.md)
 - [O2: the doctor fails before an upgrade](bug-O2-the-doctor-fails-before-an-upgrade.md)
 - [O3: the space of one proposer](bug-O3-the-space-of-one-proposer.md)
@@ -986,7 +1051,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [O9: a full disk stopped a first start](bug-O9-a-full-disk-stops-a-first-start.md)
 - [O10: a restarted node with no descriptors could not save](bug-O10-no-descriptors-after-a-restart.md)
 - [O11: a large stake](bug-O11-a-large-stake.md)
-- [O12: a plain TLS certificate stops the start (partly open)](bug-O12-a-plain-certificate-stops-the-start.md)
+- [O12: a plain TLS certificate stops the start](bug-O12-a-plain-certificate-stops-the-start.md)
 - [O13: a variable within a path](bug-O13-a-variable-within-a-path.md)
 - [O14: bytes that are no key](bug-O14-bytes-that-are-no-key.md)
 - [O15: a misspelt log level](bug-O15-a-misspelt-log-level.md)
@@ -1005,5 +1070,26 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [O29: a folder with a dollar after a wipe](bug-O29-a-folder-with-a-dollar-after-a-wipe.md)
 - [O30: a variable after the home](bug-O30-a-variable-after-the-home.md)
 - [O31: a renewed key from a pipe](bug-O31-a-renewed-key-from-a-pipe.md)
-- [O32: a reload ignores an epoch from before the node's first (open)](bug-O32-a-reload-ignores-an-earlier-epoch.md)
+- [O32: a reload ignores an epoch from before the node's first](bug-O32-a-reload-ignores-an-earlier-epoch.md)
+- [O33: the DAG example did not run after a disk was replaced](bug-O33-the-dag-example-after-a-new-disk.md)
+- [O34: a success with an unread body reset its connection](bug-O34-a-success-with-an-unread-body.md)
+- [O35: a drain of a paused node outlasted its timeout](bug-O35-a-drain-of-a-paused-node.md)
+- [O36: steady gets over TLS cut each other off](bug-O36-steady-gets-over-tls.md)
+- [O37: a folder with a dollar inside its name was not made](bug-O37-a-dollar-inside-a-name.md)
+- [O38: a reload left out the seventeenth future epoch](bug-O38-a-reload-of-many-epochs.md)
+- [O39: an idle node reported a failing disk long after it had room](bug-O39-an-idle-node-reports-a-failing-disk.md)
+- [O40: the CLI refused an authority on P-521 that signs with SHA-256](bug-O40-an-authority-on-p521.md)
 - [X8: a test failed in CI, and its message was lost (open)](bug-X8-a-failure-without-a-message.md)
+- [X16: a late harness counts past a block's window](bug-X16-a-late-harness-counts-past-the-window.md)
+- [N-late1: a fetch that waits for its turn is taken to be starved](bug-N-late1-a-fetch-that-waits-for-its-turn-is-taken-to-be-starved.md)
+- [N-late2: a restarted node finds ten blocks a second](bug-N-late2-a-restarted-node-finds-ten-blocks-a-second.md)
+- [N-late3: the checker charges a proposer for a long refill](bug-N-late3-the-checker-charges-a-proposer-for-a-long-refill.md)
+- [N-late4: forwarders never ask the proposer for its share](bug-N-late4-forwarders-never-ask-the-proposer-for-its-share.md)
+- [N-late5: a follower's repairs push out its live blocks](bug-N-late5-a-followers-repairs-push-out-its-live-blocks.md)
+- [N-late6: behind NAT certificates of receipts fall behind the chain](bug-N-late6-behind-nat-certificates-of-receipts-fall-behind-the-chain.md)
+- [N-late7: a follower's many wishes end all its certificates](bug-N-late7-a-followers-many-wishes-end-all-its-certificates.md)
+- [N-links1: the search for a dead proposer's block holds links that have no use](bug-N-links1-a-dead-proposers-block-holds-links.md)
+- [N-narrow1: a flood of requests keeps finished blocks in memory](bug-N-narrow1-a-flood-keeps-finished-blocks-in-memory.md)
+- [N-narrow2: a proposer is silent after a loss](bug-N-narrow2-a-proposer-is-silent-after-a-loss.md)
+- [N-narrow3: a backlog hides mute providers](bug-N-narrow3-a-backlog-hides-mute-providers.md)
+- [N-narrow4: a returning node holds up the next block](bug-N-narrow4-a-returning-node-holds-up-the-next-block.md)

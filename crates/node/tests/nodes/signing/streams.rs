@@ -42,7 +42,7 @@ async fn refuses_a_streamed_round(is_guard_deleted: bool) {
         let refusal = node.publish(slot, "another block").await;
         // A directory with a new guard looks like a copy, so the signer may refuse first.
         let is_refused = matches!(refusal, Err(Error::Guard(_)))
-            || (is_guard_deleted && matches!(refusal, Err(Error::Publish(_))));
+            || (is_guard_deleted && matches!(refusal, Err(Error::Refused(_))));
         assert!(is_refused, "slot {slot}: {:?}", refusal.err());
     }
 }
