@@ -1,6 +1,6 @@
 """Among 60 validators, 18 are down. One has every third turn of a second, so its upload is always
-capped. It is cut off for 16 s. Half a minute after the cut it still lacks many links, and is not
-ready. That happens in most runs.
+capped. It is cut off for 16 s. Half a minute after the cut it is not ready in most runs, and
+often still lacks many links.
 
 Promise: once faults end, every validator is ready (P101).
 
