@@ -14,4 +14,6 @@ Overdue blocks get what a lasting load leaves on average, as long as live blocks
 
 **What it cost.** Live blocks are slower at a node that is behind. In the worst case that we saw, its slowest took 3.8 s in place of 1.9 s.
 
+**Attacked, and mended.** An equivocator's roots kept honest nodes behind, so honest blocks lost their margins. No node is behind now while such a block is live. Test: `a_proposer_that_equivocates_harms_only_…`.
+
 **What is left.** Live blocks still go first, so from about 55% load an outage of a few seconds takes over 12 s to make up. Test: `M41-a-restart-at-two-thirds-load.toml`.
