@@ -1,0 +1,9 @@
+# W185: a node that loses packets calls a block missing whose chunks it has confirmed (open)
+
+**Found by** the fourth test of the record.
+
+**How it showed.** On a slow link with 50% loss, a node listed 752 chunks of a certified block as its custody, and a get there said *missing*. This is W163 without a cut.
+
+**Cause.** `Parts::evidence` counts `holds_part` only while `view.is_partitioned`.
+
+**Test.** `tests/bugs/ledgers/a_node_that_loses_packets_calls_a_block_missing_though_it_confirmed_chunks.py`, which is expected to fail.
