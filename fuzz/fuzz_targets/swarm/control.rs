@@ -24,6 +24,19 @@ pub enum Base {
     Pins(Which, Option<u8>, u32),
     Certificate(Which, u8),
     Relay(u8),
+    /// A message of any kind: two tags, and then these parts. Zeros fill what is left.
+    Built(u8, u8, Vec<Part>),
+}
+
+/// A value that means something to the node, and that the fuzzer could not guess.
+#[derive(Arbitrary, Clone, Copy, Debug)]
+pub enum Part {
+    Byte(u8),
+    Number(u64),
+    Slot(i8),
+    Key(u8),
+    Root(Which),
+    Header(Which),
 }
 
 /// The two tags that give a message's kind.
@@ -90,9 +103,26 @@ impl World {
                 let keys = KEYS.iter().take(usize::from(count % 24)).map(|key| key.public());
                 Some(Signing::Relay { nonce: [0; 16], witnesses: List(keys.collect()) }.into())
             }
+            Base::Built(family, tag, ref parts) => {
+                let mut bytes = vec![family % 3, tag % 32];
+                bytes.extend(parts.iter().flat_map(|&part| self.bytes_of_part(part)));
+                bytes.extend([0; 512]);
+                Control::read(&mut bytes.into()).ok()
+            }
         };
         let plain = plain.unwrap_or(Signing::Ask { nonce: [0; 16] }.into());
         Control::read(&mut edited(&bytes_of(&plain), edits).into()).unwrap_or(plain)
+    }
+
+    fn bytes_of_part(&self, part: Part) -> Vec<u8> {
+        match part {
+            Part::Byte(byte) => vec![byte],
+            Part::Number(number) => bytes_of(&number),
+            Part::Slot(ahead) => bytes_of(&self.swarm().slot().saturating_add_signed(ahead.into())),
+            Part::Key(nth) => bytes_of(&KEYS[usize::from(nth) % KEYS.len()].public()),
+            Part::Root(which) => bytes_of(&genuine(which).id().root),
+            Part::Header(which) => bytes_of(&genuine(which)),
+        }
     }
 
     /// Answers as a peer would that agrees with the node, holds every block and lists none.
