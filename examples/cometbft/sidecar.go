@@ -160,9 +160,18 @@ func (s *sidecar) propose(ctx context.Context, height int64, payload []byte) ([]
 			return nil, ctx.Err()
 		}
 	}
+	// CometBFT also asks for the proposals of decided heights, and stands still meanwhile. A later round always tries.
+	if slot%roundsPerHeight == 0 && s.hasMissed(height-1) {
+		if status, err := s.node.Status(ctx); err != nil || !status.Ready {
+			return nil, errors.Join(errors.New("this validator is catching up"), err)
+		}
+	}
 	root, err := s.node.Publish(ctx, slot, payload)
 	return reference{slot, root}.tx(), err
 }
+
+// hasMissed is true if this validator has seen no proposal of a height, or of any later one.
+func (s *sidecar) hasMissed(height int64) bool { return s.votedAt < height }
 
 func (s *sidecar) await(ctx context.Context, height int64, tx []byte) ([]byte, error) {
 	ref, err := parseReference(height, tx)
@@ -195,7 +204,7 @@ func (s *sidecar) settle(ctx context.Context, height int64, tx []byte) ([]byte, 
 	if payload, isSound, _ := s.archive.read(ref.root); isSound {
 		return payload, nil
 	}
-	isBehind := s.votedAt < height-1
+	isBehind := s.hasMissed(height - 1)
 	// CometBFT stops for good at an error, so all that may pass is tried again.
 	for ; ; isBehind = true {
 		if isBehind {

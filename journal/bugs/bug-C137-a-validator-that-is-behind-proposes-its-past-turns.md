@@ -1,4 +1,4 @@
-# C137: a CometBFT validator that is behind stalls at each of its past turns (open)
+# C137: a CometBFT validator that is behind stalls at each of its past turns
 
 **Found by** the test of clients and connectors.
 
@@ -6,4 +6,8 @@
 
 **Cause.** CometBFT calls `PrepareProposal` for an old height that was this validator's turn. The example publishes in that slot, the node says `catching_up`, and the client repeats the call for 5 s. The chain loses about as much at each of the validator's present turns.
 
-**Script.** `tests/bugs/adapters/a_cometbft_validator_that_is_behind_stalls_at_each_of_its_past_turns.py`
+**Fix.** In a first round, a validator that missed the last height and whose node is not ready proposes nothing, at once.
+
+**Test.** Its script, and `TestOnlyAValidatorThatIsBehindPassesItsTurnAtOnce`.
+
+**Cost.** Just after a restart, such a validator can lose a first round for which it used to wait.
