@@ -6,8 +6,8 @@
 
 **Cause.** A peer takes no future slot on a drainer's word, but signs the offered term.
 
-**Fix.** No confirmation of such a pin counts until the node or its peers have been told its slot.
+**Fix.** At first the drain waited for that slot to be told, which caused C136 and left L71. Now the confirmers count from it.
 
 **Test.** `a_named_slot_outlasts_a_lost_disk_and_a_drain`.
 
-**Cost.** The drain waits for the chain to tell that slot.
+**Cost.** See L71.

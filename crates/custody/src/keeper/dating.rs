@@ -15,9 +15,11 @@ use super::Keeper;
 use super::expiry::is_slot_guessed;
 use super::false_slots::NewBlocks;
 use crate::cx::Cx;
-use crate::ledger::Entry;
+use crate::ledger::{Entry, PINS};
 use crate::view::{MAX_LEAD_RETENTIONS, Poll, Testimony};
 
+/// No pin has a later slot. The next stands for "no slot yet" in lists, and is in no range of slots.
+pub(super) const LAST_SLOT: Slot = Slot::MAX - 1;
 /// Late answers have a pin's poll repeated this often at most. Each time costs two saves.
 const MAX_REPEATS: u8 = 2;
 /// A poll waits this long for a linked validator, so a shorter silence has missed none.
@@ -72,6 +74,11 @@ fn has_outrun(cx: &Cx, (at, slot): (Time, Slot)) -> bool {
     cx.members.slot() > calendar.after(slot, slots + calendar.leeway)
 }
 
+/// The earliest slot from which a root's pins can count.
+pub(super) fn pin_floor(entry: &Entry) -> Slot {
+    PINS.into_iter().filter_map(|key| Some(entry.lease(key)?.floor)).max().unwrap_or(0)
+}
+
 impl Keeper {
     /// The slot of a new claim that has none from a signature. By the clock it needs no poll, since its
     /// running time alone covers the retention.
@@ -111,18 +118,23 @@ impl Keeper {
     /// The claim of a block that is supplied now, in the `named` slot or a later one.
     pub(super) fn new_pin(&self, cx: &Cx, root: Root, named: Slot) -> Claim {
         let slot = Self::slot_by_clock(cx);
-        let floor = slot.unwrap_or(self.highest_slot().max(named));
+        let floor = slot.unwrap_or(self.highest_slot().max(named.min(LAST_SLOT)));
         let mut pin = Claim::Pinned { slot, floor, takes_room: self.supplied.contains_key(&root) };
         let earlier = self.ledger.get(root).and_then(|entry| entry.lease(ClaimKey::Pinned));
         pin.raise_to(earlier.map_or(0, |lease| lease.floor));
         pin
     }
 
-    /// The slot that a root's supply has named, while neither this node nor its peers have been told it.
-    pub(super) fn untold_slot(&self, cx: &Cx) -> impl Fn(&Entry) -> Option<Slot> + use<> {
-        let told =
-            Self::slot_by_clock(cx).map_or(self.expiry.reached.max(cx.frontier()), |_| Slot::MAX);
-        move |entry| Some(entry.lease(ClaimKey::Pinned)?.floor).filter(|&floor| floor > told)
+    /// Gives an adopted claim the slot for which it waits on one validator's word. False if it still has none.
+    pub(super) fn date_adopted(&mut self, cx: &Cx, root: Root) -> bool {
+        let lease = self.ledger.get(root).and_then(|entry| entry.lease(ClaimKey::Adopted));
+        let Some(lease) = lease.filter(|it| it.claim.slot().is_none()) else { return true };
+        let disputed = self.dating.disputed.get(&(root, ClaimKey::Adopted));
+        let slot = disputed.filter(|it| it.1 == lease.since).map(|it| it.0);
+        if slot.is_some() {
+            self.ledger.set_slot(cx.now, root, ClaimKey::Adopted, slot);
+        }
+        slot.is_some()
     }
 
     /// While some claim has no slot, the time at or after which a poll must be asked to give it one.

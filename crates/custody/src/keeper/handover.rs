@@ -16,6 +16,7 @@ use swell_types::wire::List;
 use swell_types::wire::repair::{Body, ROOTS_PER_MESSAGE, Repair, confirmation};
 use swell_types::{ClaimKey, DiskError, IndexSet, Offence, PeerId, Signature, Slot, Term, Time};
 
+use super::dating::pin_floor;
 use super::expiry::is_term_over;
 use super::repairing::Round;
 use super::{Keeper, letters, validator_key};
@@ -383,9 +384,10 @@ impl Keeper {
             };
             let last_slot = Some(last_slot_kept(cx, owed.slot.unwrap_or(0)));
             let (has, needs) = (Left::of(kept), Left::of(owed));
-            // Peers take no slot on one key's word, so they would count from an earlier one.
-            let is_untold = self.ledger.get(root).and_then(self.untold_slot(cx)).is_some();
-            if !is_untold
+            // An offer with no slot counts from the peer's own.
+            let floor = self.ledger.get(root).map_or(0, pin_floor);
+            let reached = cx.members.calendar().live(cx.view.reached.max(cx.view.proven));
+            if (owed.slot.is_some() || floor <= *reached.end())
                 && kept.slot >= last_slot
                 && has.time >= needs.time
                 && has.heights >= needs.heights

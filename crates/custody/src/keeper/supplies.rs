@@ -10,6 +10,7 @@ use swell_types::seam::Command;
 use swell_types::{Claim, ClaimKey, FollowerId, PeerId, PinRecord, PublicKey, Slot, Term, Timing};
 
 use super::admission::is_admitted_for;
+use super::dating::pin_floor;
 use super::repairing::Round;
 use super::{Keeper, validator_key};
 use crate::Output;
@@ -274,12 +275,12 @@ impl Keeper {
 
     pub(super) fn send_records(&mut self, cx: &mut Cx, peer: PeerId) {
         let (now, config, ledger) = (cx.now, cx.config, &self.ledger);
-        let untold_slot = self.untold_slot(cx);
+        let told = self.expiry.reached.max(cx.frontier());
         let record_of = |root| {
             let entry = ledger.get(root)?;
             let (retention, term) = (&ledger.retention, entry.pin_term(now, &ledger.retention)?);
             let left = Left::of(term);
-            let slot = term.slot.or(untold_slot(entry));
+            let slot = term.slot.or(Some(pin_floor(entry)).filter(|&floor| floor > told));
             let term = retention.stated(slot, retention.extra_slots(left), left.time);
             Some(pins::record(config, entry.commitment, term))
         };

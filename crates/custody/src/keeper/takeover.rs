@@ -14,6 +14,7 @@ use swell_types::{Claim, ClaimKey, PeerId, PublicKey, Term, Time};
 
 use super::admission::is_admitted_for;
 use super::challenges::Challenge;
+use super::dating::LAST_SLOT;
 use super::handover::{last_slot_kept, may_lack_set};
 use super::saving::{AfterLook, Reader};
 use super::supplies::{least_weight, weight};
@@ -114,8 +115,8 @@ fn is_ahead(cx: &Cx, term: Term) -> bool {
 }
 
 impl Keeper {
-    /// True if a claim keeps its root for as much of an offered term as this node ever promises. A slot that the
-    /// chain has not reached is covered by a claim which has taken its own slot since the offer.
+    /// True if a claim keeps its root for as much of an offered term as this node ever promises. An offer with no slot,
+    /// or with one that the clock proves false, is covered by a claim which has taken its own slot since.
     fn covers(&self, cx: &Cx, peer: PeerId, lease: &Lease, term: Term) -> bool {
         let (retention, key) = (&self.ledger.retention, validator_key(cx, peer));
         if Left::of(term).is_stated() {
@@ -133,9 +134,14 @@ impl Keeper {
         // A claim is kept for a margin beyond its promise, which covers the moments between two nodes' saves.
         let left = Duration::from_millis(term.left_ms).min(retention.promised());
         let margin = retention.kept().saturating_sub(retention.promised());
-        ((is_fresh && is_ahead(cx, term))
-            || lease.claim.slot().is_none_or(|own| term.slot.is_some_and(|slot| own >= slot)))
-            && cx.now + left <= lease.kept_until.min(lease.owed_until + margin).max(cx.now)
+        let covers_slot = match (lease.claim.slot(), term.slot) {
+            (Some(own), Some(slot)) => {
+                own >= slot || (is_fresh && cx.config.slots_follow_clock && is_ahead(cx, term))
+            }
+            (Some(_), None) => is_fresh,
+            (None, slot) => slot.is_none() || !is_ahead(cx, term),
+        };
+        covers_slot && cx.now + left <= lease.kept_until.min(lease.owed_until + margin).max(cx.now)
     }
 
     /// The term for which this node would adopt an offered block. A prolonged one must fit the present retention, or
@@ -230,8 +236,14 @@ impl Keeper {
         let is_overdue = self.on_trust.since(key, root).is_some_and(|(at, slot)| {
             cx.now - at > self.ledger.retention.kept() && cx.frontier() > last_slot_kept(cx, slot)
         });
+        let is_whole = entry.is_some_and(Entry::may_be_whole);
+        // A told slot that is ahead may be true, so it is kept like this node's own, and dropped once it is proven false.
+        let takes_lead = is_whole && !cx.config.slots_follow_clock;
+        let lead = term.slot.filter(|_| is_ahead(cx, term));
         // A block that a header keeps takes no more of the disk for now.
-        let is_kept = entry.is_some_and(|it| it.latest_slot().is_some() && it.may_be_whole());
+        let is_kept = is_whole
+            && entry.is_some_and(|it| it.latest_slot().is_some())
+            && (!takes_lead || lead <= Some(self.highest_slot()));
         let bytes = if is_kept { least_weight(cx) } else { weight(cx, block) };
         if is_overdue && let Some(peer) = cx.members.find(&key) {
             self.challenge(cx, peer, root);
@@ -239,8 +251,11 @@ impl Keeper {
         if is_overdue || self.is_full(cx) || !self.take_on_trust(cx, key, root, bytes) {
             return false;
         }
-        let slot = term.slot.filter(|_| !is_ahead(cx, term));
-        self.adopt(cx, block, key, Term { slot, ..term });
+        if lead.is_none() || self.date_adopted(cx, root) {
+            let last = if lead.is_none() || takes_lead { LAST_SLOT } else { cx.frontier() };
+            let slot = term.slot.map(|slot| slot.min(last));
+            self.adopt(cx, block, key, Term { slot, ..term });
+        }
         true
     }
 

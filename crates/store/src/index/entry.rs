@@ -115,7 +115,9 @@ impl Entry {
         self.uncovered.push(if is_later { std::mem::replace(latest, new) } else { new });
         self.uncovered.retain(|older| {
             let is_covered = latest.origin != Origin::Unsynced && latest.claim.covers(&older.claim);
-            older.claim.key() != key || !(is_informed || is_covered)
+            // A claim that waits for its slot must get no earlier one than its key has had.
+            let is_replaced = is_informed && latest.claim.slot().is_some();
+            older.claim.key() != key || !(is_replaced || is_covered)
         });
         self.uncovered.shrink_to_fit();
         true

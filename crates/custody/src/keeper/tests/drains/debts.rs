@@ -219,3 +219,36 @@ fn a_set_that_is_announced_early_holds_up_no_drain() {
     let root = supplied(&mut net, [1]);
     assert!(drains(&mut net, 1) && net.hold([0, 2, 3], root));
 }
+
+fn offer_for(net: &mut Net, (from, to): (usize, usize), root: Root, slot: Option<u64>) {
+    let blocks = List(vec![(net.commitment(root), Term { slot, left_ms: 0 })]);
+    net.send(from, to, Repair::Offer { nonce: [0; 16], blocks });
+}
+
+#[test]
+fn an_offer_with_no_slot_does_not_keep_a_later_one_waiting_beside_a_liar() {
+    let mut net = Net::new(6, 0, only_slots_count);
+    let root = supplied(&mut net, [3]);
+    net.tell(5, 800);
+    for slot in [None, None, Some(150), Some(150)] {
+        net.nodes[0].taken_over.clear();
+        offer_for(&mut net, (3, 0), root, slot);
+        net.run(10);
+    }
+    assert_eq!(net.nodes[0].taken_over, [(3, root)]);
+    assert!(net.listing(0, root).unwrap().slot >= Some(150));
+}
+
+#[test]
+fn a_far_slot_in_an_offer_keeps_nothing_once_the_chain_has_proven_it_false() {
+    let mut net = Net::new(4, 0, only_slots_count);
+    let (root, junk) = (published(&mut net, 0..4), net.block(100));
+    [root, junk].into_iter().for_each(|it| offer_for(&mut net, (3, 0), it, Some(u64::MAX)));
+    for _ in 0..110 {
+        net.advance(1);
+        published(&mut net, 0..4);
+        net.run(1);
+    }
+    net.advance(220);
+    assert!(net.run_until(700, is_empty));
+}

@@ -161,12 +161,55 @@ fn a_named_slot_outlasts_a_lost_disk_and_a_drain() {
     assert_eq!(wiped.listing(0, root).unwrap().slot, Some(90));
 
     net.input(0, Input::Drain(true));
-    assert!(!net.run_until(30, |net| net.keeper(0).is_safe_to_wipe()));
-    walk(&mut net, 89);
     assert!(net.run_until(30, |net| net.keeper(0).is_safe_to_wipe()));
     net.stop(0);
-    walk(&mut net, 99);
-    assert!(net.hold(1..4, root));
+    walk(&mut net, 89 + 99);
+    assert!(net.hold(2..4, root));
+}
+
+#[test]
+fn confirmers_count_from_a_slot_that_only_the_drainer_knows() {
+    for (slot, is_named, is_told) in [(150, true, true), (150, false, true), (3000, true, false)] {
+        for lacks_quorum in [false, true] {
+            let mut net = Net::new(5, 0, only_slots_count);
+            (3..5).filter(|_| lacks_quorum).for_each(|node| net.stop(node));
+            net.run(20);
+            let root = net.block(100);
+            (!is_named).then(|| net.tell(0, slot));
+            net.input(0, Input::Supply(net.blocks[&root].clone(), slot * u64::from(is_named)));
+            net.input(0, Input::Drain(true));
+            net.run(10);
+            is_told.then(|| net.tell(0, slot));
+            if !net.run_until(20, |net| net.keeper(0).is_safe_to_wipe()) {
+                assert!(lacks_quorum, "{slot}, {is_named}");
+                (3..5).for_each(|node| net.start(node));
+                assert!(net.run_until(30, |net| net.keeper(0).is_safe_to_wipe()));
+            }
+            net.stop(0);
+            (1..5).for_each(|node| net.restart(node));
+            net.run(20);
+            walk(&mut net, slot + 98);
+            let holders = (1..5).filter(|&node| net.hold([node], root)).count();
+            assert!(holders >= 2, "{slot}, {is_named}, {lacks_quorum}");
+            walk(&mut net, 20);
+            assert!(net.run_until(700, |net| !net.hold(1..5, root)));
+        }
+    }
+}
+
+#[test]
+fn a_validator_that_claims_a_later_slot_holds_up_no_drain() {
+    for seconds in [0, 10] {
+        let mut net = Net::new(6, 0, only_slots_count);
+        net.tell(5, 800);
+        net.nodes[5].disk.is_full = true;
+        net.run(10);
+        let root = supplied(&mut net, [3]);
+        net.run(seconds);
+        net.input(3, Input::Drain(true));
+        assert!(net.run_until(20, |net| net.keeper(3).is_safe_to_wipe()), "{seconds}");
+        assert!(net.hold([0, 1, 2, 4], root));
+    }
 }
 
 /// A quorum must go on without the others. Nothing outside the lost disk differs from a history with no such supply.
