@@ -36,8 +36,11 @@ Test: `known_issue_w9_memory_…`.
 
 ## A retention that is lowered at the upgrade itself
 
-Formats 3 and 4 store no retention. A young directory is the same under 100 slots and under 20,000, so the start that migrates it cannot tell which was promised.
-Assuming the longest would keep every upgraded node's blocks for 20,000 slots, and hold up its drain for as long. So that start's retention counts, and a mark keeps it for later starts. [Inferring it from the directory's blocks](bugs/bug-L65-a-retention-lowered-at-the-upgrade.md) failed.
+Formats 3 and 4 store no retention. [The widths of their segments](bugs/bug-L65-a-retention-lowered-at-the-upgrade.md) mostly show it, but not always. A directory with three blocks in slots 1 to 3 is the same under 100 slots and under 20,000, and any directory that has deleted nothing is the same under 100 and under 199.
+In one history the upgrade keeps the retention of 100, and those blocks must be gone by slot 120. In the other it lowers it to 100, and they must stay. No peer knows more, since all upgrade together.
+Assuming the longest would keep every upgraded node's blocks for 20,000 slots, and hold up its drain for as long. So without evidence that start's retention counts, and a mark keeps it for later starts.
+
+Tests: `known_issue_upgrade_retention_…`.
 
 ## Two drains that wait
 

@@ -1,11 +1,18 @@
-# L65: a retention that is lowered at the upgrade deletes confirmed blocks (open)
+# L65: a retention that was lowered at the upgrade deleted confirmed blocks
 
 **Found by** a reading of the migration, and then on real processes.
 
 **How it showed.** The retention went from 1,000 to 100 in the restart that upgraded. All 150 certified blocks were gone 150 slots later.
 
-**Cause.** Formats 3 and 4 store no retention, so the migration takes that of its own start.
+**Cause.** Formats 3 and 4 store no retention, so the migration took that of its own start.
 
-**Why it is open.** We tried inferring a longer one from blocks that had outlived the new one. That kept these blocks. But earlier releases also keep such blocks after a stop or on a fast chain, so a plain upgrade stalled drains (C129). We undid it.
+**What failed.** We first inferred a longer one from blocks that had outlived the new one. But a stop, a jump or a pin also keeps a block, so a plain upgrade stalled drains (C129).
 
-**Test.** Its script, and `known_issue_upgrade_retention_…`.
+**Fix.** Both earlier releases began a segment every 8% of the retention, whatever became of its blocks. A segment that is wider than the new retention allows thus proves a longer one.
+The old claims then get the longest that the steps between segments allow, or 20,000 slots. A compaction puts old claims into a new segment, so only a run of six appends with short steps counts.
+
+**Test.** Its script, also with `--old` and `--young`, and `old_claims_keep_a_longer_retention_that_their_segments_show`. `gaps_restarts_and_repairs_show_no_other_retention` guards the plain upgrade.
+
+**Cost.** After such an upgrade, the old blocks can stay for 20,000 slots, and an old supply holds up its node's drain for as long. So they can after a plain one, if the earlier release could not create a file and went on filling its last.
+
+**What is left.** [Directories that show nothing](../losses-that-remain.md#a-retention-that-is-lowered-at-the-upgrade-itself): with few blocks, with a retention lowered within its hundred, or whose segments reach 256 MB first.

@@ -1,4 +1,4 @@
-# W155: a retention that is raised at the upgrade denies expired blocks (open)
+# W155: a retention that was raised at the upgrade denied expired blocks
 
 **Found by** the test of operators' procedures.
 
@@ -6,6 +6,12 @@
 
 **Cause.** Earlier formats do not store which slots they have deleted.
 
-**Why it is open.** We tried taking the slots before the oldest published block for deleted. A plain upgrade then called retained slots expired (W168), so we undid it.
+**What failed.** We first took the slots before the oldest published block for deleted in every upgrade. A plain one then called retained slots expired (W168).
 
-**Test.** Its script, which is expected to fail.
+**Fix.** That is now done only if the segments prove a shorter retention, as for L65: nine or more, none full, each begun sooner than the new retention allows. A restart also begins a segment, but it would have to have ended every one.
+
+**Test.** Its script, and `slots_that_had_expired_under_a_shorter_retention_stay_expired`.
+
+**Cost.** None.
+
+**What is left.** Directories with fewer segments, or full ones. Test: `known_issue_upgrade_retention_slots_…`.

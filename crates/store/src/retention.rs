@@ -1,7 +1,10 @@
 //! The retention of the claims of earlier formats, which stored none.
 //!
-//! They count as saved under the retention of the process that migrates them. A mark keeps that for later
-//! processes, whose settings may differ. Its name is all of it, so it cannot be torn or unread.
+//! They count as saved under the retention of the process that migrates them, unless their [`layout`] shows a longer
+//! one. A mark keeps that for later processes, whose settings may differ. Its name is all of it, so it cannot be torn
+//! or unread.
+
+pub(crate) mod layout;
 
 use std::io;
 use std::time::Duration;

@@ -318,10 +318,88 @@ fn old_claims_keep_the_retention_under_which_they_were_migrated() {
     }
 }
 
-/// The directory would be the same had it been written under a retention of 5,000 slots.
+/// What the first start with a retention of `own` makes of claims with none, which were saved under `earlier` in these
+/// slots: their retention, also after a restart, and the slot before which all have expired.
+fn after_upgrade(earlier: u64, processes: &[Vec<Slot>], own: u64) -> (u64, Slot) {
+    use swell_protocol::custody::{DiskNews, Input, Promise};
+    let options = |retained_slots| swell_store::Options { retained_slots, ..Default::default() };
+    let (disk, mut outcomes) = (MemoryDisk::default(), Vec::new());
+    for slots in processes {
+        let store = Store::open(Arc::new(disk.clone()), &chain(), &crate::key(), options(earlier));
+        let store = store.unwrap();
+        for &slot in slots {
+            let block = Block::new(slot, 100);
+            store.save(&block.header, block.pieces(0..1)).unwrap();
+            store.prune(slot.saturating_sub(earlier + 4));
+        }
+    }
+    // Earlier formats did not note their deletions.
+    _ = disk.remove("slots");
+    for _ in 0..2 {
+        let disk = Arc::new(disk.clone());
+        let store = swell_store::Store::open(disk, &chain(), &crate::key(), options(own)).unwrap();
+        store.set_promise(Promise { slots: own, time: Duration::from_secs(own), is_timed: false });
+        let (mut slots, mut deleted_before) = (u64::MAX, 0);
+        for news in store.take_news() {
+            match news {
+                swell_protocol::Input::Custody(Input::Disk(DiskNews::Promised(_, claims))) => {
+                    slots = claims.iter().map(|it| it.1.slots).fold(slots, u64::min);
+                }
+                swell_protocol::Input::Custody(Input::Disk(DiskNews::DeletedBefore(slot))) => {
+                    deleted_before = slot;
+                }
+                _ => {}
+            }
+        }
+        store.run(swell_store::Queue::Write);
+        outcomes.push((slots.max(own), deleted_before));
+    }
+    assert_eq!(outcomes[0], outcomes[1]);
+    outcomes[0]
+}
+
+#[test]
+fn old_claims_keep_a_longer_retention_that_their_segments_show() {
+    assert_eq!(after_upgrade(1000, &[Vec::from_iter(1..50)], 100), (20_000, 0));
+    assert_eq!(after_upgrade(250, &[Vec::from_iter(1..300)], 100), (299, 0));
+    assert_eq!(after_upgrade(1000, &[Vec::from_iter((1..1200).step_by(5))], 900), (1099, 0));
+}
+
+#[test]
+fn slots_that_had_expired_under_a_shorter_retention_stay_expired() {
+    let (slots, deleted_before) = after_upgrade(100, &[Vec::from_iter(1..=180)], 1000);
+    assert!(slots == 1000 && (72..=80).contains(&deleted_before), "{deleted_before}");
+}
+
+#[test]
+fn gaps_restarts_and_repairs_show_no_other_retention() {
+    let histories = [
+        vec![Vec::from_iter(1..500)],
+        vec![Vec::from_iter((1..2000).step_by(30))],
+        vec![Vec::from_iter(1..60), Vec::from_iter([140].into_iter().chain(60..160))],
+        vec![Vec::from_iter([1].into_iter().chain(640..700))],
+        Vec::from_iter((0..30).map(|nth| Vec::from_iter(1 + 10 * nth..11 + 10 * nth))),
+    ];
+    for (nth, processes) in histories.iter().enumerate() {
+        for retention in [100, 150, 400] {
+            let (slots, deleted_before) = after_upgrade(retention, processes, retention);
+            assert_eq!((slots, deleted_before), (retention, 0), "history {nth}");
+        }
+    }
+}
+
+/// The directory has so few blocks that it would be the same under a retention of 5,000 slots.
 #[test]
 #[should_panic(expected = "nothing shows the earlier retention")]
 fn known_issue_upgrade_retention_old_claims_outlast_one_that_the_first_start_lowers() {
     let retentions = retentions_after(directory("format-4/2e02cc78"), &[100]);
     assert!(retentions.iter().all(|&slots| slots >= 5000), "nothing shows the earlier retention");
+}
+
+/// A chain with so few blocks has a segment for each under either retention, and its deleted ones leave no slot.
+#[test]
+#[should_panic(expected = "nothing shows the earlier retention")]
+fn known_issue_upgrade_retention_slots_stay_expired_under_one_that_the_first_start_raises() {
+    let (_, deleted_before) = after_upgrade(100, &[Vec::from_iter((1..1000).step_by(90))], 1000);
+    assert!(deleted_before > 800, "nothing shows the earlier retention");
 }

@@ -98,7 +98,7 @@ impl Builder {
         disk.store().set_promise(swarm.promise());
         let mut engine = (self.wrapper)(swarm);
         let later = epochs[1..].iter().cloned().map(Input::Epoch);
-        for input in later.chain(restored) {
+        for input in later.chain(restored).chain(disk.store().take_news()) {
             engine.handle(now.time, input);
         }
         let driver = Driver {

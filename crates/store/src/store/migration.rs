@@ -7,14 +7,16 @@
 use std::io;
 use std::time::Duration;
 
-use swell_protocol::custody::Promise;
+use swell_protocol::Config;
+use swell_protocol::custody::{DiskNews, Promise};
 
 use super::Store;
 use crate::ages::{self, Clock};
 use crate::disk::{Disk, remove_if_there};
 use crate::format3::{ASIDE, OBSOLETE_NAMES, OBSOLETE_SUFFIXES, checksum, clock, read_words};
+use crate::index::Index;
 use crate::mutex::locked;
-use crate::retention;
+use crate::retention::{self, layout};
 
 impl Store {
     /// Converts the small files that are still in format 3. What fails is left for the next start.
@@ -27,13 +29,49 @@ impl Store {
         }
     }
 
-    /// Keeps the present retention for the claims that have none, unless an earlier process has done so.
+    /// Settles the retention of the claims that have none, unless an earlier process has done so. If the layout of their
+    /// segments proves a longer one, they get the longest that it allows. If it proves a shorter one, the slots that
+    /// had expired then stay expired.
+    pub(crate) fn settle_old_retention(&self, own: Promise) {
+        let (options, mut index) = (self.custody.options, self.custody.index());
+        let extents = Vec::from_iter(std::mem::take(&mut index.old_extents).into_values());
+        if index.old_promise != Promise::default() || !index.has_old_claims {
+            return;
+        }
+        let (least, most) = layout::retention(&extents).into_inner();
+        (index.old_promise, index.is_mark_due) = (own, true);
+        if least > options.retained_slots {
+            let most = most.min(Config::RETENTIONS.end().saturating_mul(options.rounds));
+            let slots = own.slots + most.saturating_sub(options.retained_slots);
+            let time = own.time.mul_f64(slots as f64 / own.slots as f64);
+            tracing::info!(slots, "the directory had a longer retention, which its blocks keep");
+            index.old_promise = Promise { slots, time, ..own };
+            index.report_again();
+        } else if most < options.retained_slots
+            && let Some((first, last)) = index.published_slots()
+        {
+            drop(index);
+            let mut hints = locked(&self.hints);
+            let reached = hints.slots.told.map_or(last, |told| told.max(last));
+            // A long claim keeps its segment, with the expired claims beside it.
+            let slot = first.clamp(reached.saturating_sub(most), reached.saturating_sub(least));
+            let slot = slot.max(hints.slots.deleted_before);
+            hints.slots.deleted_before = slot;
+            drop(hints);
+            self.announce(DiskNews::DeletedBefore(slot));
+        }
+    }
+
+    /// Keeps that retention for later processes. A segment that is read late may have the first such claims.
     pub(crate) fn mark_retention(&self) -> io::Result<()> {
-        let (own, index) = (locked(&self.ages).promise(), || self.custody.index());
-        let is_unmarked = index().old_promise == Promise::default();
-        if is_unmarked && own != Promise::default() && index().has_old_claims {
-            retention::write(&*self.disk, own)?;
-            index().old_promise = own;
+        let own = locked(&self.ages).promise();
+        if own != Promise::default() {
+            self.settle_old_retention(own);
+        }
+        let Index { old_promise, is_mark_due, .. } = *self.custody.index();
+        if is_mark_due {
+            retention::write(&*self.disk, old_promise)?;
+            self.custody.index().is_mark_due = false;
         }
         Ok(())
     }

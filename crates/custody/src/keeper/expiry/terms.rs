@@ -37,6 +37,16 @@ impl Keeper {
         calendar.oldest_for_clients(slot).max(deleted.unwrap_or(0))
     }
 
+    /// True if a chain that replays has passed a slot again whose blocks have been deleted. They do not come back.
+    fn is_deleted_and_replayed(&self, cx: &Env, slot: Slot) -> bool {
+        let reached = self.expiry.reached.max(cx.view.reached);
+        let expired = cx.members.calendar().before(reached, RETAINED_SLOTS);
+        !cx.members.follows_clock()
+            && cx.members.slot() < reached
+            && slot < self.deleted_before().min(cx.members.slot())
+            && self.deleted_before() <= expired
+    }
+
     /// True if a claim on this root is in force.
     pub(crate) fn owes(&self, now: Time, root: Root) -> bool {
         self.ledger.get(root).is_some_and(|entry| entry.is_owed(now, &self.ledger.retention))
@@ -49,7 +59,9 @@ impl Keeper {
             .filter(|it| it.claim.signed().is_some() && it.is_owed(cx.now, &self.ledger.retention));
         let is_prolonged = owed.map(|it| it.is_prolonged).max();
         let is_owed = is_prolonged.is_some();
-        if slot >= self.retained_from(cx, is_owed) || is_prolonged == Some(true) {
+        if !is_owed && self.is_deleted_and_replayed(cx, slot) {
+            true
+        } else if slot >= self.retained_from(cx, is_owed) || is_prolonged == Some(true) {
             false
         } else if is_owed {
             // A node that was stopped owes its blocks for longer than peers list the slot's others.

@@ -102,6 +102,45 @@ fn a_deleted_slot_is_expired_at_a_sole_validator_that_has_not_been_told_a_slot()
 }
 
 #[test]
+fn a_deleted_slot_stays_expired_while_all_replay() {
+    let mut net = Net::new(4, 0, only_slots_count);
+    net.advance(19);
+    published(&mut net, 0..4);
+    net.advance(180);
+    assert!(net.run_until(700, is_empty));
+    net.slot = 5;
+    for node in 0..4 {
+        net.restart(node);
+        net.input(node, Input::Disk(DiskNews::DeletedBefore(21)));
+    }
+    net.wipe(3);
+    net.run(30);
+    net.advance(60);
+    for node in 0..4 {
+        assert!(is_expired(&net, node, 20) && !is_expired(&net, node, 21), "{node}");
+    }
+}
+
+/// The others get the same inputs as when that validator is only down, and then they must say *expired*.
+#[test]
+#[should_panic(expected = "no peer in reach has seen it")]
+fn known_issue_republished_a_get_does_not_call_a_cut_off_proposers_new_block_expired() {
+    let mut net = Net::new(4, 0, only_slots_count);
+    let root = published(&mut net, 0..4);
+    net.advance(120);
+    assert!(net.run_until(700, is_empty));
+    net.cut(0);
+    net.publish(root, [0]);
+    let since = net.now;
+    net.input(1, Input::Fetch(root, since + Duration::from_secs(12)));
+    net.input(1, Input::Asked(root, None));
+    net.run(5);
+    let (custody, members) = net.nodes[1].process.as_ref().unwrap();
+    let absence = custody.absence(members, root, None, since..net.now);
+    assert!(absence != swell_types::Absence::Expired, "no peer in reach has seen it");
+}
+
+#[test]
 fn nodes_agree_on_what_was_deleted_before_a_raised_retention_and_new_disks_learn_it() {
     for wipes in [0, 4] {
         let mut net = Net::new(4, 0, |config| config.retained_slots = Some(1000));
