@@ -1,4 +1,4 @@
-# C53: an equivocator's third block (open)
+# C53: an equivocator's third block
 
 **Found by** the test of proofs.
 
@@ -6,11 +6,14 @@
 
 **Cause.** Each node takes its own first two roots, and then every root that over a third of the stake lists.
 
-**Why it is open.** Two other promises need that: every node lists a certified block, and raises a verdict for it. A root that over a third holds is certified.
-Signing receipts for one root only would allow two certified roots, but only while the proposer is the sole liar. With liars just under a third, one honest receipt completes a certificate, so each honest validator can certify another root.
-No bound of two can hold together with those promises, and the product keeps those that protect a certified block.
+**Fix.** A root that over a third holds may be certified, so every node must still list it. But a validator that has not signed for the block need not keep it.
+It takes only the header, lists that for its peers, and raises `lagged` in place of the verdict, which the promise of events allows. It fetches the block for a client or a drain, and a client's get then leaves a pin.
 
-**What was tried.** A validator took only the header of a further root, and raised `lagged` in place of its verdict, which the promise of events allows. It fetched the block for a client, or when somebody other than the proposer gathered its certificate.
-The script still showed three and four blocks in each of four runs, and so did a test of custody alone. The path that still fetches them was not found, and the change was dropped. So the design is not ruled out.
+**What failed first.** An earlier attempt took only the header too, and the blocks still came. A claim of a header made the node's lane owed, and was saved as evidence, which a restart read as a whole copy.
 
-**Test.** Its script, which is expected to fail.
+**What is left.** A disk that lacks the slot's first two blocks may be an old or emptied one, whose key has signed for any of the roots. So a node that was away takes each root that over a third lists.
+Refusing those would leave a wiped node ready without a block that it has confirmed. A follower must get every block that an upstream has.
+
+**Tests.** Its script, and `a_validator_keeps_two_blocks_of_an_equivocators_slot_and_lists_all`. `known_issue_c53_…` shows what is left.
+
+**Cost.** A third root gets a certificate of two thirds only from those who took it among their first two.

@@ -1,4 +1,4 @@
-# W162: a follower denies a longer retention's unnamed header (open)
+# W162: a follower denies a longer retention's unnamed header
 
 **Found by** the third test of the operator's tools.
 
@@ -8,8 +8,8 @@
 
 **Fix.** The doubt lasts for as long as that claim is owed.
 
-**Why it is open.** The follower now says "ask again". But it goes on saying so when its last upstream returns. That has not been traced.
+The follower then said "ask again" for good. Once it had believed the longer term, later listings counted as having no time left, and were not judged. They now accept the header.
 
-**Test.** Its script, which is expected to fail, and `a_follower_doubts_an_unnamed_header_for_as_long_as_it_owes_the_block`.
+**Tests.** Its script, `a_follower_doubts_an_unnamed_header_for_as_long_as_it_owes_the_block` and `a_follower_accepts_a_longer_retentions_unnamed_header_…`.
 
 **Cost.** None.

@@ -1,4 +1,4 @@
-# W186: a node that gets only short packets gives a root's older header (open)
+# W186: a node that gets only short packets gives a root's older header
 
 **Found by** the fourth test of the record.
 
@@ -6,4 +6,8 @@
 
 **Cause.** `Custody::header` asks for `Proof::Latest` once it has any header, and that rests on links that are live. Only `Proof::Denial` waits for newer lists.
 
-**Test.** `tests/bugs/ledgers/a_node_that_gets_only_short_packets_gives_a_roots_older_header.py`, which is expected to fail.
+**Fix.** To give a past slot's header is to deny a later one. So that waits for a [survey](../surveys.md) too.
+
+**Tests.** Its script, and `a_node_that_has_not_noticed_a_cut_gives_no_older_header`.
+
+**Cost.** `/header`, and a certificate with no slot named, take a round trip to a quorum unless the block is of the current slot.

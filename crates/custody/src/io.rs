@@ -31,6 +31,8 @@ pub enum Input {
     /// A client waits to hear that this slot has no further block.
     Close(Slot),
     /// A client waits until this node has read its peers' lists afresh.
+    ReadLists,
+    /// A client waits until those lists have all that a quorum has now.
     Check,
     /// A client waits until lists since this time accept or rule out a header of this slot.
     Dispute(Slot, Time),

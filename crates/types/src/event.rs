@@ -52,6 +52,8 @@ pub enum Event {
     Dispersed(Arc<Certificate>),
     /// A proposer signed both of these for one slot.
     Equivocation(Box<[Header; 2]>),
+    /// This block gets no verdict unless a client asks for it, since two others of its proposer and slot are kept.
+    Skipped(BlockId),
     /// A peer looks for this root, of which this node knows nothing. The chain may have its block.
     Wanted(Root),
     /// A peer is dropped for a time.

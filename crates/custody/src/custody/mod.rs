@@ -250,10 +250,12 @@ impl Custody {
         self.dispute(now, members, Subject::Slot(slot), asked_at).is_some()
     }
 
-    /// True if the answer would say that there is no block, and a quorum has not closed the question.
+    /// True if the answer would say that there is no block, or none after a past slot's, and a quorum has not closed the question.
     fn is_denial(&self, now: Time, members: &Membership, subject: Subject) -> bool {
         match subject {
-            Subject::Root(root) => self.keeper().facts(root, members).header.is_none(),
+            Subject::Root(root) => {
+                self.keeper().facts(root, members).header.is_none_or(|it| it.slot < members.slot())
+            }
             Subject::Block(slot, root) => {
                 self.keeper().blocks(Some(root), Some(slot), 1, members).is_empty()
             }
@@ -292,7 +294,7 @@ impl Custody {
         Some(Input::Dispute(slot, since))
     }
 
-    /// True if a question of this time must wait for an [`Input::Check`].
+    /// True if a question of this time must wait for an [`Input::ReadLists`].
     pub fn needs_check(&self, now: Time, members: &Membership, asked_at: Time) -> bool {
         self.keeper().needs_check(&self.env(now, members), asked_at)
     }

@@ -84,6 +84,7 @@ impl Parts {
             }
             Input::Dispute(slot, since) => self.keeper.on_dispute(cx, slot, since),
             Input::AskProposer(slot, key) => self.ask_proposer(cx, slot, key),
+            Input::ReadLists => self.keeper.read_lists(cx),
             Input::Check => self.keeper.check(cx),
             Input::Supply(block, slot) => {
                 let askers = self.wanted.on_supplied(block.commitment().root());

@@ -44,6 +44,7 @@ impl Keeper {
         if self.saving.buffer.verdict(root).is_some()
             || !entry.is_owed(cx.now, &self.ledger.retention)
             || self.ledger.is_hidden(entry)
+            || (entry.is_header_only() && !cx.is_follower())
         {
             return None;
         }

@@ -9,12 +9,11 @@ use swell_types::{
     Answer, Certificate, Checked, Claim, ClaimKey, Dropped, Event, Header, Incident, Slot, Timing,
 };
 
+use super::further_roots::ROOTS_PER_SLOT;
 use super::{Keeper, Request};
 use crate::Output;
 use crate::cx::Cx;
 
-/// A proposer may put so many roots on every disk for one slot. The second proves that it equivocates.
-const ROOTS_PER_SLOT: usize = 2;
 /// With so many claims, and three for each block that a retention can have, the ledger takes only the headers of live slots.
 const MAX_CLAIMS: usize = 1 << 18;
 
@@ -139,7 +138,7 @@ impl Keeper {
     }
 
     /// True if this node must raise a verdict event for each block of a slot, even if nobody asks.
-    fn owes_verdicts(&self, cx: &Cx, slot: Slot) -> bool {
+    pub(super) fn owes_verdicts(&self, cx: &Cx, slot: Slot) -> bool {
         let epoch = cx.members.epoch_of(slot);
         let takes_part =
             cx.is_follower() || epoch.is_some_and(|it| it.find(&cx.members.key()).is_some());
@@ -218,8 +217,8 @@ impl Keeper {
     ) {
         let root = commitment.root();
         self.claim_for_client(cx, commitment);
-        // With no claim, the block was fetched for a relay, or is no longer owed.
-        let Some(entry) = self.ledger.get(root) else { return };
+        // With no claim on it, the block was fetched for a relay, or is no longer owed.
+        let Some(entry) = self.ledger.get(root).filter(|_| !self.is_skipped(root)) else { return };
         let is_on_disk = entry.readable().len() >= entry.k();
         let is_safe = is_on_disk || self.saving.given_verdict(root).is_some();
         self.jobs.on_gain(root);
@@ -294,7 +293,10 @@ impl Keeper {
             let is_kept = entry.is_owed(cx.now, &self.ledger.retention)
                 || (entry.readable().len() >= entry.k() && !self.ledger.is_hidden(entry));
             // A copy that has yet to arrive has been promised to nobody, and its term may be about to end.
-            let mut claims = entry.latest().filter(|it| !entry.is_bare() || !it.is_inherited());
+            let claims = entry.latest().filter(|it| !entry.is_bare() || !it.is_inherited());
+            // A restored disk would skip a third root, so that needs a pin's record.
+            let mut claims =
+                claims.filter(|it| !it.claim.signed().is_some_and(|it| self.is_further_root(it)));
             is_kept && claims.any(|it| it.claim.slot().is_none_or(|own| Some(own) >= slot))
         });
         if !is_covered {

@@ -125,13 +125,19 @@ impl Keeper {
                 epoch.find(&cx.members.key()).is_none()
                     && epoch.may_propose(header.slot, &header.proposer)
             });
+        let is_skipped = self.may_skip(cx, &header);
         let is_copied = copy.is_some_and(|it| {
-            (it.claim.header().is_some() || !is_accepted) && (is_for_others || !it.is_header_only)
+            (it.claim.header().is_some() || !is_accepted)
+                && (is_for_others || is_skipped || !it.is_header_only)
         });
         // A node that is behind reads the lists again when it has caught up, and can judge more of them then.
         let may_be_behind =
             cx.view.is_behind(cx.members) || (is_early && !cx.view.is_caught_up(cx.members));
         if is_copied || is_over || may_be_behind || (is_for_others && !is_accepted) {
+            if is_over && is_accepted && copy.is_some_and(|it| it.is_prolonged) {
+                // The listers add no time to a term that is believed already, but they still vouch for its header.
+                self.accept_copy(cx, &header);
+            }
             self.candidates.set_fate(&header, Fate::Settled);
             return false;
         }
@@ -181,7 +187,9 @@ impl Keeper {
         let is_in_turn = has_slot != Some(false)
             && epoch.is_some_and(|epoch| epoch.may_propose(header.slot, &header.proposer));
         let is_ordinary = is_in_turn && !is_expired && !is_early;
-        if has_room && is_accepted && is_ordinary {
+        if has_room && is_accepted && is_skipped {
+            self.skip(cx, header, left);
+        } else if has_room && is_accepted && is_ordinary {
             self.accept(cx, header);
         } else if has_room {
             self.claim_copy(cx, header, left.as_millis() as u64, is_accepted);

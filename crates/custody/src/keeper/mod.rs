@@ -6,6 +6,7 @@
 //! | file | job |
 //! |---|---|
 //! | `headers` | which headers become claims, and the verdict events for them |
+//! | `further_roots` | an equivocator's third root, of which only the header is kept |
 //! | `saving` | saves, reads and receipts |
 //! | `holders` | which unsaved blocks may leave memory |
 //! | `expiry` | the slot, deletion, and which validator sets stay |
@@ -34,6 +35,7 @@ mod downtime;
 mod expiry;
 mod false_slots;
 mod fetching;
+mod further_roots;
 mod handover;
 mod headers;
 mod holders;
@@ -239,6 +241,8 @@ impl Keeper {
             Repair::Shown { root, digest } => self.on_shown(cx, peer, *root, *digest),
             Repair::AskMember => Self::on_ask_member(cx, peer),
             Repair::Member { slot } => self.on_member(cx, peer, *slot),
+            Repair::AskSurvey { nonce } => self.on_ask_survey(cx, peer, *nonce),
+            Repair::Surveyed { nonce, headers } => self.on_surveyed(cx, peer, *nonce, &headers.0),
             Repair::Check { root } => self.on_check(cx, peer, *root),
             Repair::Holds { root, seen_in } => self.on_holds(cx, peer, *root, *seen_in),
             Repair::Offer { nonce, blocks } => self.on_offer(cx, peer, *nonce, &blocks.0),

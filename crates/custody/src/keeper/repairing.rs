@@ -10,6 +10,7 @@ mod disputes;
 mod doubts;
 mod knowledge;
 mod reading;
+mod surveys;
 
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 use std::time::Duration;
@@ -194,6 +195,11 @@ impl Keeper {
     /// True while readiness waits for lists, or for what they have shown.
     pub(super) fn may_lack_blocks(&self) -> bool {
         self.repairing.round == Round::Listing || self.jobs.awaited().next().is_some()
+    }
+
+    /// True from a start on an empty disk until the node has had every block, even across restarts.
+    pub(super) fn is_recovering(&self) -> bool {
+        self.repairing.knowledge.doubts.emptied_in().is_some()
     }
 
     /// True if an earlier disk may have confirmed this block, and repair has yet to get it or to give it up.

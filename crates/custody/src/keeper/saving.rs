@@ -104,7 +104,8 @@ impl Keeper {
     pub(super) fn on_chunks(&mut self, cx: &mut Cx, commitment: Commitment, pieces: &Pieces) {
         /// A proposer that drips its block cannot cause more saves than this before the lane is complete.
         const MAX_PARTIAL_SAVES: u32 = 8;
-        let Some(entry) = self.ledger.get(commitment.root()) else { return };
+        let entry = self.ledger.get(commitment.root());
+        let Some(entry) = entry.filter(|it| !it.is_header_only()) else { return };
         let source = Source::Pieces(pieces.clone());
         let new = unsaved(cx, entry, &source);
         let has_block = entry.is_block_among(entry.held());
@@ -172,7 +173,8 @@ impl Keeper {
         // An equivocator's header is worth saving even with no chunk.
         let has_rival =
             |it: &swell_types::Header| self.ledger.headers_of(it.slot, it.proposer).len() > 1;
-        let is_evidence = || entry.latest().filter_map(|it| it.claim.header()).any(has_rival);
+        let kept = || entry.latest().filter(|it| !it.is_header_only);
+        let is_evidence = || kept().filter_map(|it| it.claim.header()).any(has_rival);
         let has_claims = entry.has_unsaved_claims() && (!entry.held().is_empty() || is_evidence());
         if (chunks.is_empty() && !has_claims) || failed.contains(&root) {
             return;
@@ -292,7 +294,7 @@ impl Keeper {
     }
 
     pub(super) fn on_receipt_wanted(&mut self, cx: &mut Cx, block: BlockId, is_overdue: bool) {
-        let may_confirm = self.may_confirm(cx);
+        let (may_confirm, is_skipped) = (self.may_confirm(cx), self.is_skipped(block.root));
         let Some(entry) = self.ledger.get_mut(block.root).filter(|_| may_confirm) else { return };
         // Of a block that it has missed, a node has only its lane. Nothing else would bring the rest.
         let is_past = block.slot < self.repairing.first_attended_slot
@@ -302,7 +304,7 @@ impl Keeper {
                 .is_some_and(|it| it.find(&cx.members.key()).is_some());
         if entry.is_block_among(entry.held()) {
             self.after_look(cx, AfterLook::Receipt(block));
-        } else if (is_overdue || is_past) && entry.accepted(block).is_some() {
+        } else if (is_overdue || is_past) && entry.accepted(block).is_some() && !is_skipped {
             entry.is_verdict_due = entry.is_valid != Some(false);
             self.review(cx, block.root);
         }

@@ -49,7 +49,7 @@ pub struct Lease {
     pub kept_until: Time,
     /// True if the claim's slot is a lie, so that only its running time keeps it.
     pub(super) is_far: bool,
-    /// True if the block is another set's, and the claim only keeps its header.
+    /// True if the claim only keeps the header, since the block is another set's or an equivocator's third.
     pub is_header_only: bool,
     /// True if this copy has had its events, so that it has no more when its slot begins.
     pub(super) is_announced: bool,
@@ -380,6 +380,11 @@ impl Entry {
     /// What is left of the root's pins.
     pub fn pin_term(&self, now: Time, retention: &Retention) -> Option<Term> {
         self.term(now, retention, |lease| PINS.contains(&lease.claim.key()))
+    }
+
+    /// True if the root is known for its headers' sake, and nothing asks for a chunk of it.
+    pub fn is_header_only(&self) -> bool {
+        !self.is_verdict_due && self.is_bare() && self.latest().all(|lease| lease.is_header_only)
     }
 
     /// True if k chunks are owed, and not only a lane.

@@ -83,6 +83,8 @@ pub struct View {
     pub is_partitioned: bool,
     /// True if no validator behind NAT has ever linked to this process, though the roster has an address for it. So it is with a spare.
     pub(crate) is_unreached: bool,
+    /// The upstream whose summary a follower passes on. None is closer to the validators, so these form no ring.
+    pub(crate) best_upstream: Option<swell_types::PeerId>,
     /// True if the chain has told this node a slot that is a jump beyond its peers'. It may take their blocks for expired.
     pub(crate) is_ahead: bool,
     /// True if no validator admits this node any more, so that it hears of no block.

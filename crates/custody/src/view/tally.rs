@@ -97,6 +97,7 @@ impl Tally<'_> {
             is_supported: self.has_started && self.is_supported() && !self.is_clock_ahead(),
             is_partitioned: self.is_partitioned(),
             is_unreached: self.is_unreached,
+            best_upstream: None,
             is_ahead: self.is_told_ahead(),
             has_left: self.has_left(),
             latest: self.honest_slot(|answer| answer.least_slot_now(now, members)),

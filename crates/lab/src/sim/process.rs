@@ -276,7 +276,7 @@ impl Process {
                 parts.client.record(now, history::Event::Banned { peer, offence });
             }
             Event::Invalid(_) | Event::Missing(_) | Event::Equivocation(_) | Event::Wanted(_) => {}
-            Event::Verdict(..) => {}
+            Event::Verdict(..) | Event::Skipped(_) => {}
         }
     }
 

@@ -91,7 +91,9 @@ impl Node {
         loop {
             match self.ask(move |driver| read_lists(driver, subject, asked_at)).await? {
                 None => return Ok(asked_at),
-                Some(Input::Check) if began.elapsed() < LISTS_PATIENCE => checked = Instant::now(),
+                Some(Input::Check | Input::ReadLists) if began.elapsed() < LISTS_PATIENCE => {
+                    checked = Instant::now()
+                }
                 Some(Input::Dispute(..)) if checked.elapsed() < CHECK_PATIENCE => {}
                 Some(_) => return Err(Error::CatchingUp),
             }
@@ -103,7 +105,7 @@ impl Node {
 /// Has the lists read that a question of this time still lacks, and says which.
 fn read_lists(driver: &mut Driver, subject: Subject, asked_at: Time) -> Option<Input> {
     let swarm = driver.swarm();
-    let check = swarm.needs_check(asked_at).then_some(Input::Check);
+    let check = swarm.needs_check(asked_at).then_some(Input::ReadLists);
     let input = check.or_else(|| swarm.dispute(subject, asked_at))?;
     driver.handle(input.clone());
     Some(input)

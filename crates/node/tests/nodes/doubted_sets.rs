@@ -218,7 +218,7 @@ async fn a_node_that_has_heard_of_a_later_set_doubts_its_own_though_a_witness_st
     give(&nodes[3..], &later).await;
     advance(&nodes, 10).await;
     let absent = Root::from_bytes([7; 32]);
-    let is_in_doubt = async |node: &Node| {
+    let is_in_doubt = |node: Node| async move {
         !node.status().await.unwrap().swarm.ready && node.header(absent).await.is_err()
     };
     let names_it = async || {
@@ -226,10 +226,13 @@ async fn a_node_that_has_heard_of_a_later_set_doubts_its_own_though_a_witness_st
     };
     eventually(names_it).await;
     nodes.pop().unwrap().shutdown().await;
+    // Each call waits 2 s for the set before it gives up, so they overlap.
+    let mut calls = tokio::task::JoinSet::new();
     for _ in 0..80 {
-        assert!(is_in_doubt(&nodes[0]).await);
+        calls.spawn(is_in_doubt(nodes[0].clone()));
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
+    assert_eq!(calls.join_all().await, [true; 80]);
     give(&nodes, &later).await;
     ready(&nodes).await;
     assert_eq!(header_of(&nodes[0], absent).await, None);

@@ -252,6 +252,10 @@ wire_enum! {
         23 => AskMember,
         /// The answer, if it is yes: the receiver is in the sender's set for this live slot.
         24 => Member { slot: Slot },
+        /// The sender cannot reach a quorum, and asks the receiver to read one's lists afresh.
+        30 => AskSurvey { nonce: u64 },
+        /// The answer, once it has. A validator is also given the latest headers for which its list lacks chunks.
+        31 => Surveyed { nonce: u64, headers: List<Header, HEADERS_PER_RELAYED_PAGE> },
     }
 }
 

@@ -108,6 +108,8 @@ fn repairs(header: Header) -> Vec<(&'static str, Control)> {
         ("Repair::Shown", Repair::Shown { root, digest: [7; 32] }),
         ("Repair::AskMember", Repair::AskMember),
         ("Repair::Member", Repair::Member { slot: 7 }),
+        ("Repair::AskSurvey", Repair::AskSurvey { nonce: 9 }),
+        ("Repair::Surveyed", Repair::Surveyed { nonce: 9, headers: List(vec![header]) }),
         ("Repair::Check", Repair::Check { root }),
         ("Repair::Holds", Repair::Holds { root, seen_in: Some(7) }),
         ("Repair::Offer", Repair::Offer { nonce, blocks: List(vec![(header.commitment, term)]) }),

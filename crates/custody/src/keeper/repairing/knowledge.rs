@@ -3,7 +3,7 @@
 //! A *gap* is a time in which a header can have passed the node by: before its start, and in a pause, a partition or
 //! a leap of its slot. A *check* reads the lists of a quorum, each begun after the check itself. Readiness waits for a
 //! check that began after the last gap. A root's latest header, a slot's list and a stream's end also wait until
-//! their slots are no longer [in doubt](super::doubts).
+//! their slots are no longer [in doubt](super::doubts). A denial waits for a [survey](super::surveys) as well.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +17,7 @@ use swell_types::{PeerId, Slot, Time};
 
 use super::attendance::Attendance;
 use super::doubts::{Doubts, Proof, closing_slot, sets};
+use super::surveys::{Surveys, is_any_check_a_survey};
 use super::{DIAL_PATIENCE_AFTER_LOSS, LIST_PATIENCE, PAUSE, Repairing, Round};
 use crate::cx::{Cx, Env, LINGER};
 use crate::keeper::Keeper;
@@ -31,10 +32,16 @@ const PASSES_PER_TICK: [usize; 2] = [32, 8];
 const LINKING_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug)]
-struct Check {
-    since: Time,
+pub struct Check {
+    pub since: Time,
     /// By then, no node that is in step with this one could sign for a slot before this.
     first_open: Slot,
+}
+
+impl Check {
+    pub fn new(cx: &Env) -> Self {
+        Self { since: cx.now, first_open: first_open(cx) }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -47,6 +54,7 @@ pub struct Knowledge {
     was_ahead: bool,
     pub attendance: Attendance,
     pub doubts: Doubts,
+    pub surveys: Surveys,
     /// A follower's upstreams have deleted earlier slots under a shorter retention.
     deleted_before: Slot,
     /// A quorum without this node has deleted no slot from this one on, so its own deletions hide no block there.
@@ -71,6 +79,7 @@ impl Knowledge {
     pub fn on_outage(&mut self, cx: &Env) {
         (self.outage_at, self.running, self.ended) = (cx.now, None, None);
         self.listed_from = None;
+        self.surveys.on_outage();
         self.attendance.on_outage(cx);
         self.on_leap(cx);
     }
@@ -103,6 +112,7 @@ impl Knowledge {
 
     pub fn on_link_down(&mut self, peer: PeerId) {
         self.followers.remove(&peer);
+        self.surveys.on_link_down(peer);
     }
 
     /// True if a check has ended since the last outage. Readiness needs no more, or a chain that keeps leaping would withhold it.
@@ -115,12 +125,12 @@ impl Knowledge {
         self.ended.map(|check| check.since)
     }
 
-    fn has_checked_since(&self, at: Time) -> bool {
+    pub fn has_checked_since(&self, at: Time) -> bool {
         self.ended.is_some_and(|check| check.since >= at)
     }
 
-    fn begin_check(&mut self, cx: &Env) {
-        self.running.get_or_insert(Check { since: cx.now, first_open: first_open(cx) });
+    pub fn begin_check(&mut self, cx: &Env) {
+        self.running.get_or_insert(Check::new(cx));
     }
 }
 
@@ -131,7 +141,7 @@ pub fn first_open(cx: &Env) -> Slot {
 }
 
 /// True if a validator cannot count on links that reach a quorum, and relies on peers that have them.
-fn relies_on_links(cx: &Env) -> bool {
+pub fn relies_on_links(cx: &Env) -> bool {
     cx.members.is_outside()
         || ((cx.members.is_out_of_reach() || cx.view.is_unreached)
             && !quorum::is_large(cx.quorum.epoch()))
@@ -160,10 +170,18 @@ impl Repairing {
             return cx.live_peers().all(is_read)
                 || self.first_sure_list(since).is_some_and(is_enough);
         }
-        let members = cx.live_peers().filter(|&peer| epoch.validator(peer).is_some());
-        let sure = members.clone().filter(|&it| is_read(it) && self.blocks.is_sure(it)).count();
         cx.reaches_quorum(epoch, is_read)
-            || (relies_on_links(cx) && 2 * sure >= members.count().max(1))
+            || (relies_on_links(cx) && self.are_enough_sure(cx, is_read))
+    }
+
+    /// True if a node that relies on its links can go by the lists of those that pass a test.
+    pub fn are_enough_sure(&self, cx: &Env, counts: impl Fn(PeerId) -> bool) -> bool {
+        let is_sure = |&peer: &PeerId| counts(peer) && self.blocks.is_sure(peer);
+        if cx.is_follower() {
+            return cx.live_peers().any(|peer| is_sure(&peer));
+        }
+        let members = cx.live_peers().filter(|&peer| cx.quorum.epoch().validator(peer).is_some());
+        2 * members.clone().filter(is_sure).count() >= members.count().max(1)
     }
 
     /// True if so many have given a list that rests on a quorum's that one of them is honest.
@@ -245,13 +263,13 @@ impl Keeper {
                 || state.has_lists(cx, Time::NEVER))
     }
 
-    /// True if a check has begun, and ended, since the last proposer could sign for this slot. `passed_at` is when
+    /// True if a survey has begun, and ended, since the last proposer could sign for this slot. `passed_at` is when
     /// the slot's proposers had all said that they were beyond that.
     pub(crate) fn is_closed(&self, cx: &Env, slot: Slot, passed_at: Option<Time>) -> bool {
         let is_later =
             |check: Check| slot < check.first_open || passed_at.is_some_and(|at| check.since >= at);
         slot < *cx.members.live_slots().start()
-            && self.repairing.knowledge.ended.is_some_and(is_later)
+            && self.repairing.knowledge.surveys.ended().is_some_and(is_later)
     }
 
     /// A client waits to hear that a slot has no further block.
@@ -275,12 +293,17 @@ impl Keeper {
 
     /// True if this node must check again for a client that has asked at this time.
     pub(crate) fn needs_check(&self, cx: &Env, asked_at: Time) -> bool {
-        self.repairing.is_outside(cx) && self.may_have_missed(cx, asked_at)
+        self.repairing.is_outside(cx)
+            && self.is_in_touch(cx)
+            && !self.repairing.knowledge.has_checked_since(asked_at)
     }
 
-    /// True if this node seems to be in touch, but has read no quorum's lists since this time. A cut may have just begun.
+    /// True if this node seems to be in touch, but has made no survey since this time. A cut may have just begun.
+    /// A question of time zero takes lists of any age.
     pub(crate) fn may_have_missed(&self, cx: &Env, since: Time) -> bool {
-        self.is_in_touch(cx) && !self.repairing.knowledge.has_checked_since(since)
+        since > Time::ZERO
+            && self.is_in_touch(cx)
+            && !self.repairing.knowledge.surveys.has_ended_since(since)
     }
 
     /// Earlier slots have been deleted, here or at honest peers, perhaps under a shorter retention.
@@ -299,8 +322,14 @@ impl Keeper {
     }
 
     /// Begins a check, unless one is running.
-    pub(crate) fn check(&mut self, cx: &mut Cx) {
+    pub(crate) fn read_lists(&mut self, cx: &mut Cx) {
         self.repairing.knowledge.begin_check(cx);
+        self.run_check(cx);
+    }
+
+    /// Begins a survey, unless one is running.
+    pub(crate) fn check(&mut self, cx: &mut Cx) {
+        self.repairing.knowledge.surveys.begin(cx);
         self.run_check(cx);
     }
 
@@ -314,7 +343,7 @@ impl Keeper {
         if is_for_follower {
             let since = *self.repairing.knowledge.followers.entry(peer).or_insert(cx.now);
             if self.needs_check(cx, since) {
-                self.check(cx);
+                self.read_lists(cx);
                 return Sequel::Soon;
             }
             self.repairing.knowledge.followers.remove(&peer);
@@ -406,7 +435,8 @@ impl Keeper {
         state.knowledge.doubts.follow_sets(cx);
         // A check that ends may have begun before the last gap, and the next may need no list.
         for _ in 0..2 {
-            if !state.knowledge.has_checked_since(state.knowledge.gap_at) {
+            let since = state.knowledge.surveys.running_since().unwrap_or(Time::ZERO);
+            if !state.knowledge.has_checked_since(state.knowledge.gap_at.max(since)) {
                 state.knowledge.begin_check(cx);
             }
             match state.knowledge.running {
@@ -414,6 +444,8 @@ impl Keeper {
                     (state.knowledge.running, state.knowledge.ended) = (None, Some(check));
                     if cx.is_follower() {
                         state.knowledge.doubts.on_upstreams_read(check.since);
+                    } else if is_any_check_a_survey(cx) {
+                        state.knowledge.surveys.end(check);
                     }
                 }
                 _ => break,
@@ -439,7 +471,11 @@ impl Keeper {
             self.settle_doubts(cx);
             self.read_for_doubts(cx);
         }
+        self.run_survey(cx);
         self.ask_for_lists(cx);
+        if self.answer_surveys(cx) {
+            self.check(cx);
+        }
     }
 
     /// A list says nothing of the slots that its sender has deleted, though a longer retention may have them again.

@@ -307,14 +307,87 @@ fn roots_in(net: &Net, node: usize, slot: Slot) -> Vec<Root> {
 }
 
 #[test]
-fn a_third_root_that_is_kept_has_its_verdict() {
+fn a_third_root_is_listed_and_has_its_verdict_once_a_client_asks() {
     let mut net = Net::new(4, 0, by_default);
     net.stop(0);
     net.stop(3);
     let third = published(&mut net, [2]);
     (0..2).for_each(|_| _ = published(&mut net, [1]));
+    assert!(net.run_until(30, |net| roots_in(net, 1, 1).contains(&third)));
+    let is_skipped = |it: &&Event| matches!(it, Event::Skipped(block) if block.root == third);
+    assert_eq!(net.nodes[1].events.iter().filter(is_skipped).count(), 1);
+    net.input(1, crate::Input::Fetch(third, net.now + std::time::Duration::from_secs(5)));
     assert!(net.run_until(30, |net| net.hold([1], third)));
     assert!(roots_in(&net, 1, 1).contains(&third) && available(&net, 1) == 3);
+}
+
+/// Three roots of one slot, each of which two thirds of the validators have taken.
+fn three_roots(net: &mut Net) -> [Root; 3] {
+    net.run(2);
+    let roots = [0, 1, 2].map(|nth| published(net, (0..12).filter(|node| node % 3 != nth)));
+    net.run(40);
+    roots
+}
+
+#[test]
+fn a_validator_keeps_two_blocks_of_an_equivocators_slot_and_lists_all() {
+    let mut net = Net::new(12, 0, by_default);
+    let roots = three_roots(&mut net);
+    let header = Checked::sign(&net.config(0), 1, net.commitment(roots[0]));
+    for restarts in [false, true] {
+        if restarts {
+            net.advance(10);
+            net.restart(3);
+            net.run(40);
+        }
+        net.report(3, Report::ReceiptWanted { block: header.id(), is_overdue: true });
+        net.run(10);
+        for node in 1..12 {
+            let kept = (net.nodes[node].disk.roots.len(), roots_in(&net, node, 1).len());
+            assert_eq!(kept, (2, 3), "node {node}, after a restart: {restarts}");
+            assert!(!net.keeper(node).status().refilling);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "it keeps a third")]
+fn known_issue_c53_a_validator_that_was_away_keeps_two_blocks_of_an_equivocators_slot() {
+    let mut net = Net::new(12, 0, by_default);
+    net.stop(3);
+    three_roots(&mut net);
+    net.advance(10);
+    net.start(3);
+    net.run(40);
+    assert!(net.nodes[3].disk.roots.len() <= 2, "it keeps a third");
+}
+
+#[test]
+fn a_replaced_disk_gets_back_the_blocks_of_an_equivocator_that_it_has_confirmed() {
+    for node in 1..4 {
+        let mut net = Net::new(12, 0, by_default);
+        let roots = three_roots(&mut net);
+        let (third, backup) = (roots[node % 3], net.nodes[node].disk.clone());
+        net.input(node, crate::Input::Fetch(third, net.now + std::time::Duration::from_secs(5)));
+        net.run(10);
+        net.advance(10);
+        net.restart_with(node, backup);
+        net.wait_until_ready(node);
+        assert!(roots.iter().all(|&root| net.hold([node], root)));
+        net.wipe(node);
+        net.wait_until_ready(node);
+        assert!(roots.iter().all(|&root| !net.listing(node, root).unwrap().chunks.is_empty()));
+    }
+}
+
+#[test]
+fn a_drain_hands_an_equivocators_block_to_validators_that_have_skipped_it() {
+    let mut net = Net::new(12, 0, by_default);
+    let roots = three_roots(&mut net);
+    [2, 4, 5, 7].into_iter().for_each(|node| net.stop(node));
+    net.input(1, crate::Input::Drain(true));
+    assert!(net.run_until(60, |net| net.keeper(1).is_safe_to_wipe()));
+    assert!([0, 3, 6, 9].into_iter().any(|node| net.hold([node], roots[0])));
 }
 
 #[test]

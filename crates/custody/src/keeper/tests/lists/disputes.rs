@@ -197,3 +197,58 @@ fn restarts_do_not_withhold_a_header_whose_bytes_two_validators_have_seen_again(
     net.run(10);
     assert_eq!([2, 6].map(|node| first_answer(&mut net, node, root, 2)), [Some(1); 2]);
 }
+
+#[test]
+fn a_validator_behind_nat_denies_no_header_before_its_links_have_noticed_a_cut() {
+    let mut net = Net::new(8, 4, by_default);
+    net.run(5);
+    // Nodes 2, 3 and 7 hear only each other, and their other links stay up.
+    net.tamper = |_, (from, to), message| {
+        if [2, 3, 7].contains(&from) != [2, 3, 7].contains(&to) {
+            *message = Repair::Located { id: 0, positions: Default::default() }.into();
+        }
+        (from, to)
+    };
+    let root = published(&mut net, [0, 1, 4, 5, 6]);
+    net.pause(Duration::from_millis(1));
+    let asked_at = net.now;
+    for _ in 0..8 {
+        net.input(7, Input::Check);
+        let (custody, members) = net.nodes[7].process.as_ref().unwrap();
+        let waits =
+            custody.dispute(net.now, members, crate::Subject::Root(root), asked_at).is_some();
+        assert!(waits || net.header(7, root) != Ok(None), "it is denied");
+        net.tick();
+    }
+    net.tamper = |_, ends, _| ends;
+    assert_eq!(first_answer(&mut net, 7, root, 1), Some(1));
+    assert_eq!(first_answer(&mut net, 7, unknown(), 1), None);
+}
+
+#[test]
+fn a_validator_that_relies_on_its_links_denies_a_header_while_some_are_down() {
+    for (count, is_outside) in [(10, false), (10, true), (140, true)] {
+        let mut net = Net::new(count, if is_outside { 0 } else { 5 }, by_default);
+        if is_outside {
+            net.replace_sets(&[(0, 0..count), (3, 0..count - 1)], false);
+            net.advance(10);
+        }
+        (1..3).for_each(|node| net.stop(node));
+        net.run(20);
+        assert_eq!(first_answer(&mut net, count - 1, unknown(), 1), None);
+    }
+}
+
+#[test]
+fn a_node_that_has_not_noticed_a_cut_gives_no_older_header() {
+    let mut net = Net::new(4, 0, by_default);
+    let root = published(&mut net, 0..4);
+    net.nodes[3].delayed_mail = Some(Vec::new());
+    net.advance(1);
+    net.publish(root, 0..3);
+    net.tick();
+    let (custody, members) = net.nodes[3].process.as_ref().unwrap();
+    assert!(custody.dispute(net.now, members, crate::Subject::Root(root), net.now).is_some());
+    net.release(3);
+    assert_eq!(first_answer(&mut net, 3, root, 2), Some(2));
+}

@@ -134,10 +134,14 @@ impl Tree {
         let asked_at = self.net.now;
         for _ in 0..8 {
             let Follower { custody, members, .. } = &self.followers[node - FIRST];
-            if !custody.needs_check(self.net.now, members, asked_at) {
-                return Ok(custody.header(self.net.now, members, root)?.map(|it| it.slot));
-            }
-            self.input(node, Input::Check);
+            let dispute =
+                custody.dispute(self.net.now, members, crate::Subject::Root(root), asked_at);
+            let input = match dispute {
+                _ if custody.needs_check(self.net.now, members, asked_at) => Input::ReadLists,
+                Some(Input::Check) => Input::Check,
+                _ => return Ok(custody.header(self.net.now, members, root)?.map(|it| it.slot)),
+            };
+            self.input(node, input);
             self.tick();
         }
         Err(Absence::CatchingUp)
@@ -404,14 +408,28 @@ fn an_upstream_cannot_forge_a_proposers_word() {
 }
 
 #[test]
-#[should_panic(expected = "it is denied")]
-fn known_issue_upstream_cut_a_follower_denies_nothing_before_its_upstream_has_noticed_a_cut() {
-    let mut tree = Tree::new(Net::new(4, 0, by_default));
-    let node = tree.follow(&[3]);
-    tree.net.nodes[3].delayed_mail = Some(Vec::new());
-    let root = published(&mut tree.net, 0..3);
-    tree.input(node, Input::Check);
-    assert!(tree.header(node, root) != Ok(None), "it is denied");
+fn a_follower_denies_nothing_before_its_upstream_has_noticed_a_cut() {
+    for depth in 0..2 {
+        let mut tree = Tree::new(Net::new(4, 0, by_default));
+        let node = (0..=depth).fold(3, |upstream, _| tree.follow(&[upstream]));
+        tree.net.nodes[3].delayed_mail = Some(Vec::new());
+        let root = published(&mut tree.net, 0..3);
+        tree.input(node, Input::Check);
+        assert!(tree.header(node, root) != Ok(None), "it is denied");
+        tree.net.release(3);
+        assert_eq!([root, unknown()].map(|it| tree.header(node, it)), [Ok(Some(1)), Ok(None)]);
+    }
+}
+
+#[test]
+fn a_follower_denies_a_header_beside_an_upstream_that_makes_no_survey() {
+    for upstreams in [[2, 3], [3, 2]] {
+        let mut tree = Tree::new(Net::new(4, 0, by_default));
+        let sentry = tree.follow(&upstreams);
+        let node = tree.follow(&[sentry]);
+        tree.net.nodes[3].delayed_mail = Some(Vec::new());
+        assert_eq!(tree.header(node, unknown()), Ok(None));
+    }
 }
 
 #[test]
@@ -461,6 +479,23 @@ fn a_follower_doubts_an_unnamed_header_for_as_long_as_it_owes_the_block() {
         tree.run(2);
     }
     assert_eq!(tree.header(node, root), Err(Absence::CatchingUp));
+}
+
+#[test]
+fn a_follower_accepts_a_longer_retentions_unnamed_header_once_all_upstreams_list_it() {
+    let mut tree = Tree::new(without_schedule(4));
+    tree.net.configure = |config| config.retained_slots = Some(2000);
+    (0..4).for_each(|node| tree.net.restart(node));
+    let root = named_and_published(&mut tree.net, 0..4);
+    lower(&mut tree.net, only_slots_count);
+    tree.net.advance(200);
+    tree.net.cut(3);
+    tree.net.wipe(3);
+    let node = tree.follow(&[2, 3]);
+    assert_eq!(tree.header(node, root), Err(Absence::CatchingUp));
+    tree.net.nodes[3].is_cut_off = false;
+    tree.run(40);
+    assert_eq!(tree.header(node, root), Ok(Some(1)));
 }
 
 #[test]
