@@ -4,7 +4,7 @@
 //!
 //!   liar ROSTER KEY[,KEY..] SECONDS MODE ARGS..
 //!
-//! Each key listens on its roster address, and dials the validators in $VICTIMS (default: all others).
+//! Each key listens on its roster address, and dials the validators in $VICTIMS (default: all others that have an address).
 //! A key that is in no roster dials as a follower, from a port of its own. KEY may also be `strangers:N`, for N such keys.
 #![allow(dead_code, missing_docs)]
 use bytes::{Bytes, BytesMut};
@@ -15,7 +15,10 @@ use swell_codec::{Commitment, Encoded, Root};
 use swell_node::{QuicSettings, RosterFile, config, unix_ms};
 use swell_protocol::wire::{
     Ack, Certify, Control, Deputy, Hop, List, Load, Message, Packet, Piece, PieceId, Stamp,
-    lookup::*, repair::*, signing::*,
+    grants::{self, *},
+    lookup::*,
+    repair::*,
+    signing::*,
 };
 use swell_protocol::{
     BlobHeader, BlockId, ChainId, Content, Epoch, Header, IndexSet, PeerId, PinRecord, PublicKey,
@@ -705,7 +708,10 @@ fn main() {
         .collect();
     let victims: Vec<usize> = match std::env::var("VICTIMS") {
         Ok(list) => list.split(',').filter_map(|v| v.parse().ok()).collect(),
-        Err(_) => (0..epoch.roster().validators().len()).filter(|v| !ours.contains(v)).collect(),
+        Err(_) => {
+            let all = epoch.roster().validators();
+            (0..all.len()).filter(|v| !ours.contains(v) && all[*v].address.is_some()).collect()
+        }
     };
     let uplink_kb_per_s = if mode == "tamper" { 125_000 } else { 0 };
     let load = Load {
@@ -1149,7 +1155,8 @@ fn obey(g: &mut Gang) {
     }
 }
 
-/// fuzz SEED. Says random things that are well formed and truly signed, to every link.
+/// fuzz SEED [words]. Says random things that are well formed and truly signed, to every link.
+/// With `words` it keeps to grants, turns, sets and letters, so that it is seldom banned.
 fn fuzz(g: &mut Gang, a: &[String]) {
     use rand::{Rng, SeedableRng};
     use swell_protocol::{
@@ -1194,7 +1201,9 @@ fn fuzz(g: &mut Gang, a: &[String]) {
         PublicKey([0; 32]),
         PublicKey([255; 32]),
     ]));
+    let kinds = if a.len() > 1 { u64::MAX << 56 } else { u64::MAX };
     let mut mask = u64::MAX;
+    let mut processes = vec![Holder { process: [0; 8], socket: [0; 4] }];
     headers.push(g.sign(0, junk(5, 5)));
     ids.push(headers[0].id());
     while !g.is_over() {
@@ -1238,7 +1247,8 @@ fn fuzz(g: &mut Gang, a: &[String]) {
                         } => headers.extend(h.0.iter().map(|it| it.0)),
                         Control::Repair { message: Repair::Offer { nonce, .. } }
                         | Control::Signing { message: Signing::Ask { nonce } } => {
-                            nonces.push(*nonce)
+                            nonces.push(*nonce);
+                            processes.push(Holder::of_nonce(*nonce))
                         }
                         _ => {}
                     }
@@ -1460,9 +1470,77 @@ fn fuzz(g: &mut Gang, a: &[String]) {
             lead: slot(),
             path: List(vec![[1; 8]; any![0, 1, 62, 63, 64]]),
         };
+        let some_slot = || any![None, Some(slot())];
+        let slots = || any![Slots::NONE, Slots::ALL, Slots { start: slot(), end: slot() }];
+        let holder = || recent!(processes);
+        let taken = || Taken { until: some_slot(), early_in: some_slot(), lost_in: some_slot() };
+        let rival =
+            || any![Rival::None, Rival::Replaced, Rival::Stopped, Rival::Votes, Rival::Lease];
+        let past = || Past {
+            released: List((0..below(9)).map(|_| holder().process).collect()),
+            held_in: some_slot(),
+            taken: taken(),
+        };
+        let terms = || {
+            let predecessor = flip().then(|| Predecessor {
+                process: holder().process,
+                left_in: slot(),
+                guess: taken(),
+                is_elsewhere: flip(),
+                rival: rival(),
+            });
+            let offer = grants::Offer { predecessor, taken: taken(), rival: rival() };
+            let granted = Terms::Granted { offer, has_twin: flip(), is_renewal: flip() };
+            let held = Terms::Held { holder: holder(), left_in: slot() };
+            let terms = any![granted, granted, held, Terms::Unsaved, Terms::Spare, Terms::InDoubt];
+            control(Signing::Terms { terms })
+        };
+        let claim = || Claim {
+            holder: holder(),
+            slot: slot(),
+            is_slot_known: flip(),
+            role: any![Role::New, Role::Spare, Role::Active, Role::Sole, Role::Retired],
+            ancestors: List((0..below(17)).map(|_| (holder().process, flip())).collect()),
+            is_copy: flip(),
+            past: past(),
+            needs_votes: flip(),
+            last_used: some_slot(),
+            twin: flip().then(|| {
+                (holder().process, any![Lease::Kept, Lease::Used, Lease::Unused, Lease::Ended])
+            }),
+            had_twin: flip(),
+            has_won: flip(),
+        };
+        let passed = |proposer, slot| {
+            let slots = Slots::only(slot).join(slots());
+            let signature = key.sign(&Turn::signed_bytes(&chain, slots));
+            let turn = any![
+                Turn::Unknown,
+                Turn::Taken { header: Box::new(header()) },
+                if proposer == key.public() && slots.contains(slot) {
+                    Turn::Unused { slots, signature }
+                } else {
+                    Turn::Unknown
+                }
+            ];
+            control(Lookup::Passed { proposer, slot, turn })
+        };
+        let coverage = || Coverage {
+            unheard: slots(),
+            unproven: slots(),
+            slot: slot(),
+            emptied_in: some_slot(),
+            deleted_before: slot(),
+            owed_from: some_slot(),
+            signer_from: some_slot(),
+            is_outside: flip(),
+        };
         let mut out = Vec::new();
         let mut feeds = Vec::new();
         for (v, q) in questions {
+            if matches!(q, Ok(Control::Signing { message: Signing::Ask { .. } })) && flip() {
+                out.push((v, terms()))
+            }
             out.push((
                 v,
                 match q {
@@ -1490,7 +1568,20 @@ fn fuzz(g: &mut Gang, a: &[String]) {
                         found(find.root, find.stamp)
                     }
                     Ok(Control::Signing { message: Signing::Ask { nonce } }) => {
-                        control(Signing::Answer { testimony: testimony(keys[v], nonce) })
+                        let testimony = testimony(keys[v], nonce);
+                        control(match some_slot() {
+                            None => Signing::Answer { testimony },
+                            Some(missed) => Signing::GapAnswer { testimony, missed },
+                        })
+                    }
+                    Ok(Control::Lookup { message: Lookup::AskPassed { proposer, slot } }) => {
+                        passed(proposer, slot)
+                    }
+                    Ok(Control::Repair { message: Repair::AskMember }) => {
+                        control(Repair::Member { slot: slot() })
+                    }
+                    Ok(Control::Repair { message: Repair::Challenge { root, .. } }) => {
+                        control(Repair::Shown { root, digest: [0; 32] })
                     }
                     Ok(Control::Repair { message: Repair::Locate { id, .. } }) => {
                         control(Repair::Located {
@@ -1521,7 +1612,9 @@ fn fuzz(g: &mut Gang, a: &[String]) {
                                 Sequel::End,
                                 Sequel::End,
                                 Sequel::Unread,
-                                Sequel::Soon
+                                Sequel::Soon,
+                                Sequel::Limited { coverage: coverage() },
+                                Sequel::Limited { coverage: coverage() }
                             ],
                             items: if topic == Topic::Pins {
                                 Items::Pins { records: records() }
@@ -1543,8 +1636,8 @@ fn fuzz(g: &mut Gang, a: &[String]) {
             g.p[0].links.values().filter(|l| l.up && l.queue.len() < 8).map(|l| l.peer),
         );
         for v in peers {
-            let (kind, e) = (below(56), any![0, 0, 0, slot()]);
-            if mask >> kind & 1 == 0 {
+            let (kind, e) = (below(63), any![0, 0, 0, slot()]);
+            if (mask & kinds) >> kind & 1 == 0 {
                 continue;
             }
             let reach = || {
@@ -1788,7 +1881,66 @@ fn fuzz(g: &mut Gang, a: &[String]) {
                         }
                         continue;
                     }
-                    51.. => {
+                    56 => control(Signing::Claim { claim: claim() }),
+                    57 => control(Signing::Ask { nonce: holder().nonce([below(256) as u8; 16]) }),
+                    58 => {
+                        let release = Release::sign(&chain, &key, past());
+                        any![
+                            control(Signing::Release { release: release.clone() }),
+                            control(Signing::Recall),
+                            control(Signing::Kept),
+                            terms()
+                        ]
+                    }
+                    59 => any![
+                        control(Lookup::AskPassed { proposer: some_key(), slot: slot() }),
+                        passed(key.public(), slot())
+                    ],
+                    60 => control(any![
+                        Lookup::PastSets {
+                            first_slots: List((0..below(40)).map(|_| slot()).collect())
+                        },
+                        Lookup::Linked {
+                            set: any![epoch.fingerprint(), num()],
+                            positions: List((0..below(20)).map(|_| num() as u16).collect())
+                        },
+                        Lookup::SetNotes {
+                            notes: SetNotes {
+                                unheld_before: slot(),
+                                with_leavers: List(
+                                    (0..below(17)).map(|_| (slot(), slot())).collect()
+                                ),
+                                withdrawn: List((0..below(33)).map(|_| slot()).collect()),
+                            }
+                        }
+                    ]),
+                    61 => control(any![
+                        Repair::AskMember,
+                        Repair::Member { slot: slot() },
+                        Repair::Challenge { root: root(), chunks: set() },
+                        Repair::Shown { root: root(), digest: [0; 32] },
+                        Repair::CompareVia {
+                            route: Box::new(Route {
+                                asker: key.public(),
+                                lister: some_key(),
+                                id: num() as u32
+                            }),
+                            ranges: Ranges { after: None, digests: List(vec![]) }
+                        }
+                    ]),
+                    62 => {
+                        let body = any![
+                            Body::Offer { blocks: List(vec![(commitment(), term())]) },
+                            Body::Confirm { life: num(), blocks: List(vec![(root(), term())]) },
+                            Body::Challenge { root: root(), chunks: set() },
+                            Body::Shown { root: root(), digest: [0; 32] }
+                        ];
+                        let (from, to, nonce) = (key.public(), some_key(), recent!(nonces));
+                        let letter = Box::new(Letter { from, to, nonce, stamp: num(), body });
+                        let signature = key.sign(&letter.signed_bytes(&chain));
+                        control(Repair::Relayed { letter, signature })
+                    }
+                    51..56 => {
                         feeds.push((
                             v,
                             own.len() - 1 - below(any![2, 5, 20].min(own.len() as u64)) as usize,
