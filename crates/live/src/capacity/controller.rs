@@ -157,8 +157,8 @@ impl Controller {
         self.best.min(self.ceiling)
     }
 
-    pub fn usual_loss(&self) -> f64 {
-        self.judge.usual_loss()
+    pub fn judge(&self) -> &Judge {
+        &self.judge
     }
 
     pub fn ceiling(&self) -> f64 {
@@ -292,13 +292,18 @@ impl Controller {
 
     /// Begins a startup from the estimate, if no train has borne that out. Says whether it did.
     pub fn doubt(&mut self) -> bool {
-        let is_unchecked = matches!(self.state, State::Steady { .. })
+        self.search_up_to(self.proven.unwrap_or(f64::INFINITY))
+    }
+
+    /// Begins a startup from the estimate, if that is far below a `rate` that the link may have. Says whether it did.
+    pub fn search_up_to(&mut self, rate: f64) -> bool {
+        let is_low = matches!(self.state, State::Steady { .. })
             && self.rate < self.ceiling
-            && self.proven.is_none_or(|proven| proven > GROWTH * self.rate);
-        if is_unchecked {
+            && rate > GROWTH * self.rate;
+        if is_low {
             (self.state, self.confidence) = (State::Startup { best: 0.0 }, Confidence::AtLeast);
         }
-        is_unchecked
+        is_low
     }
 
     /// The next reading is the first of a new flow. Says whether another was being read.

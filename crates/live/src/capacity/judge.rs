@@ -64,9 +64,18 @@ impl Judge {
         self.usual.loss().min(MAX_USUAL_LOSS)
     }
 
+    /// The share of packets that is lost beyond the usual.
+    fn excess(&self, loss: f64) -> f64 {
+        ((loss - self.usual_loss()) / (1.0 - self.usual_loss())).max(0.0)
+    }
+
+    pub fn is_heavy(&self, loss: f64) -> bool {
+        self.excess(loss) > HEAVY_LOSS
+    }
+
     pub fn judge(&self, reading: &Reading) -> Finding {
         let usual = self.usual_loss();
-        let excess = |loss: f64| ((loss - usual) / (1.0 - usual)).max(0.0);
+        let excess = |loss| self.excess(loss);
         let beyond_chance = |counts: LossCounts| {
             // Both this loss and the usual one are only samples.
             let pooled = usual.midpoint(counts.loss()).max(FULL_LOSS);
@@ -95,7 +104,7 @@ impl Judge {
             is_full,
             has_queue,
             is_strained: reading.median_queue > STANDING_QUEUE
-                || excess(reading.median_loss) > HEAVY_LOSS,
+                || self.is_heavy(reading.median_loss),
         }
     }
 }

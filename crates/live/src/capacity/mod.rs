@@ -9,7 +9,8 @@
 //! | `meter` | what the link did, from the paths that can be believed |
 //! | `judge` | whether it was full |
 //! | `controller` | its rate, and what it is offered next |
-//! | `gauge` | nothing; it joins those three for one direction |
+//! | `spell` | whether loss had another cause than an overload |
+//! | `gauge` | nothing; it joins those four for one direction |
 //! | `prober` | when trains run, and with whose help |
 //! | `burst` | what a link carries that is faster than any paced train |
 //! | `trains` | the padding that goes out, and what peers may ask for |
@@ -26,6 +27,7 @@ mod judge;
 mod meter;
 mod prober;
 mod queries;
+mod spell;
 #[cfg(test)]
 mod tests;
 mod trains;
@@ -157,6 +159,8 @@ pub(crate) struct View<'a> {
     pub is_seeding: bool,
     /// Whether its upload is capped, which leaves no room for trains.
     pub is_capped: bool,
+    /// True if traffic of any kind uses most of what the uplink is believed to carry, and meets no queue.
+    pub is_held_back: bool,
     /// Whether pieces wait only because of what the uplink is believed to carry.
     pub has_backlog: bool,
     /// How long after it was due the timer ran.

@@ -172,7 +172,7 @@ impl Prober {
             self.uncapped_at = now;
         }
         let (at, wait) = self.doubted;
-        let is_held_back = view.has_backlog && now - self.uncapped_at >= LONG_CAP;
+        let is_held_back = view.is_held_back && now - self.uncapped_at >= LONG_CAP;
         if is_held_back && now - at >= wait && uplink.controller.doubt() {
             let is_new = now - at > 2 * LONGEST_DOUBT_WAIT;
             let wait = if is_new { BACKLOG_WAIT } else { LONGEST_DOUBT_WAIT.min(2 * wait) };

@@ -56,7 +56,7 @@ impl Capacity {
 
     /// The share of its packets that are lost while the uplink is not full.
     pub fn usual_loss(&self) -> f64 {
-        self.up().controller.usual_loss()
+        self.up().controller.judge().usual_loss()
     }
 
     /// The queue in front of the uplink, as far as all who are being sent to agree on it. They may lie, so

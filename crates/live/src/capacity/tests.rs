@@ -135,7 +135,7 @@ fn after_a_spell(has_backlog: bool, has_ended: bool) -> Model {
     model.link.rate /= 10.0;
     model.send(ms(4000), |_| 1.0);
     model.link.rate *= if has_ended { 10.0 } else { 1.0 };
-    model.view.has_backlog = has_backlog;
+    (model.view.has_backlog, model.view.is_held_back) = (has_backlog, has_backlog);
     model.send(ms(20_000), |_| 0.8);
     model
 }
@@ -148,9 +148,40 @@ fn a_node_that_is_always_capped_recovers_from_a_spell_if_it_has_a_backlog() {
 }
 
 #[test]
+fn so_it_does_at_once_from_a_spell_of_random_loss_however_many_came_before() {
+    for loss in [0.3, 0.55] {
+        let mut model = measured(Model::new(Up, 20.0, QUEUE, 1));
+        (model.view.is_capped, model.view.is_proposing, model.view.is_seeding) = (true, true, true);
+        for _ in 0..3 {
+            model.link.loss = loss;
+            model.send(ms(4000), |_| 0.8);
+            assert_close(&model, 0.0..0.5);
+            model.link.loss = 0.0;
+            model.send(ms(5000), |_| 0.8);
+            assert_close(&model, 0.8..1.25);
+        }
+    }
+}
+
+#[test]
+fn a_policer_that_has_slowed_passes_for_such_a_spell_once_at_most() {
+    let mut model = measured(Model::new(Up, 100.0, Kind::Policer(0.05), 1));
+    (model.view.is_capped, model.view.is_proposing, model.view.is_seeding) = (true, true, true);
+    model.link.rate /= 10.0;
+    let mut confidences = Vec::from_iter((0..300).map(|_| {
+        model.send(ms(100), |_| 1.0);
+        model.controller().confidence()
+    }));
+    confidences.dedup();
+    assert!(confidences.len() <= 3, "{confidences:?}");
+    assert_close(&model, 0.8..1.25);
+}
+
+#[test]
 fn so_it_finds_a_link_that_is_faster_than_its_guess() {
     let mut model = Model::new(Up, 300.0, QUEUE, 1);
     (model.view.is_capped, model.view.is_proposing, model.view.has_backlog) = (true, true, true);
+    model.view.is_held_back = true;
     model.scavenge(ms(20_000));
     assert_close(&model, 0.8..1.25);
 }

@@ -224,6 +224,11 @@ impl Egress {
         self.cap.upkeep().is_some()
     }
 
+    /// True if traffic of any kind uses most of what the uplink is believed to carry, and meets no queue.
+    pub fn is_held_back(&self) -> bool {
+        self.scavenger.is_held_back()
+    }
+
     /// Whether pieces wait only because of what the uplink is believed to carry.
     pub fn has_backlog(&self) -> bool {
         self.scavenger.has_backlog()

@@ -37,6 +37,7 @@ pub(super) struct Scavenger {
     span: (Time, usize),
     /// Its pieces and the seeds in that span, less the pieces that were relayed. Those show the uplink's rate themselves.
     span_lead: i64,
+    is_held_back: bool,
     has_backlog: bool,
 }
 
@@ -50,6 +51,7 @@ impl Scavenger {
             train_until: Time::ZERO,
             span: (Time::ZERO, 0),
             span_lead: 0,
+            is_held_back: false,
             has_backlog: false,
         }
     }
@@ -59,7 +61,12 @@ impl Scavenger {
         self.queue.free_at()
     }
 
-    /// Whether only the estimate of the uplink held pieces back in the last span, and no queue.
+    /// True if traffic of any kind used most of the uplink's estimate in the last span, and met no queue.
+    pub fn is_held_back(&self) -> bool {
+        self.is_held_back
+    }
+
+    /// True if that was so, and most pieces were the scavenger's or seeds.
     pub fn has_backlog(&self) -> bool {
         self.has_backlog
     }
@@ -97,9 +104,9 @@ impl Scavenger {
         if now - self.span.0 >= BACKLOG_SPAN {
             let (began_at, bytes) = std::mem::replace(&mut self.span, (now, 0));
             let allowed = MAX_SHARE * uplink * (now - began_at).as_secs_f64();
-            self.has_backlog = std::mem::take(&mut self.span_lead) > 0
-                && delay < self.ledbat.target()
-                && bytes as f64 > BACKLOG_SHARE * allowed;
+            self.is_held_back =
+                delay < self.ledbat.target() && bytes as f64 > BACKLOG_SHARE * allowed;
+            self.has_backlog = std::mem::take(&mut self.span_lead) > 0 && self.is_held_back;
         }
         let is_ours = std::mem::take(&mut self.lead) > 0 && now >= self.train_until;
         self.ledbat.update(now, if is_ours { delay } else { Duration::ZERO });
@@ -111,6 +118,16 @@ impl Scavenger {
 mod tests {
     use super::*;
     use crate::fixture::{START, ms};
+
+    #[test]
+    fn relayed_pieces_that_fill_the_estimate_are_held_back_but_are_no_backlog() {
+        let mut scavenger = Scavenger::new(1e6, ms(25));
+        scavenger.update(START, 1e6, ms(0));
+        scavenger.on_piece(START, None, Pace::Live);
+        scavenger.on_sent(START, 900_000);
+        scavenger.update(START + ms(1000), 1e6, ms(0));
+        assert!(scavenger.is_held_back() && !scavenger.has_backlog());
+    }
 
     #[test]
     fn a_trains_queue_is_not_held_against_it() {

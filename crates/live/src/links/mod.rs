@@ -12,11 +12,12 @@ mod link_tests;
 mod messages;
 mod outbound;
 mod packets;
+mod redials;
 mod requests;
 mod windows;
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::time::Duration;
 
 use rand::Rng;
@@ -77,6 +78,8 @@ struct Dial {
     is_under_way: bool,
     is_scout: bool,
     failures: u32,
+    /// How many of those were dials that failed while other peers answered.
+    own_failures: u32,
     retry_at: Time,
     needed_until: Time,
 }
@@ -142,6 +145,8 @@ pub(crate) struct Links {
     dial_limit: Option<usize>,
     /// Whether a client's search waits for dials, and so has one of those.
     is_searching: bool,
+    /// The peers that wait to be [dialled again](redials), and whether a search wants each.
+    redials: BTreeMap<PeerId, bool>,
     timers: BinaryHeap<Reverse<(Time, PeerId)>>,
     /// Whether a link has fallen silent since all were last probed.
     should_probe_all: bool,
@@ -291,29 +296,20 @@ impl Links {
 
     pub fn connect(&mut self, cx: &mut Cx, peer: PeerId, span: Duration) {
         self.keep(cx.now, peer, span);
-        if self.may_dial(cx.now, peer) {
-            self.dials.entry(peer).or_default().is_under_way = true;
-            self.dials_under_way += 1;
-            cx.output(Output::Dial(peer));
-        }
+        self.request_dial(cx, peer, false);
     }
 
     pub fn scout(&mut self, cx: &mut Cx, peer: PeerId, span: Duration) {
         self.keep(cx.now, peer, span);
-        if self.scout_room() > 0 && self.is_dial_due(cx.now, peer) {
-            let dial = self.dials.entry(peer).or_default();
-            (dial.is_under_way, dial.is_scout) = (true, true);
-            self.dials_under_way += 1;
-            self.scouts += 1;
-            cx.output(Output::Dial(peer));
-        }
+        self.request_dial(cx, peer, true);
     }
 
     /// Starts a session. Any earlier one must have been [ended](Self::end_session).
     pub fn on_connected(&mut self, now: Time, peer: PeerId, packet_bytes: usize) {
         let is_scout = self.dials.get(&peer).is_some_and(|dial| dial.is_scout);
         let is_ours = self.is_dialling(peer);
-        self.end_dial(peer).failures = 0;
+        let dial = self.end_dial(peer);
+        (dial.failures, dial.own_failures) = (0, 0);
         self.keep(now, peer, if is_scout { SCOUT_LINGER } else { FIRST_LINGER });
         let mut session = Session {
             link: Link::new(now, packet_bytes),
@@ -344,8 +340,10 @@ impl Links {
                 (true, true) => false,
                 _ => self.keys > MANY_KEYS && it.link.silent_since().is_none(),
             });
+        let is_own = self.is_dialling(peer) && self.linked.iter().any(|&it| self.answers(it));
         self.end_session(cx, peer);
         let dial = self.end_dial(peer);
+        dial.own_failures += u32::from(is_own);
         let wait = (FIRST_REDIAL * (1 << dial.failures.min(8))).min(MAX_REDIAL);
         dial.retry_at = cx.now + wait.mul_f64(cx.rng.random_range(0.75..1.25));
         dial.failures += u32::from(!was_idle);
@@ -388,9 +386,10 @@ impl Links {
         }
     }
 
-    /// Probes quiet links, and closes the unneeded and those that have been silent for two slots.
+    /// Dials again, probes quiet links, and closes the unneeded and those that have been silent for two slots.
     pub fn tend(&mut self, cx: &mut Cx) {
         let now = cx.now;
+        self.redial(cx);
         self.probe_sample(now);
         for peer in self.linked.clone() {
             let keep = self.is_needed(now, peer);

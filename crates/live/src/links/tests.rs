@@ -98,6 +98,33 @@ fn dials_under_way_are_capped_and_the_upload_cap_lowers_that() {
 }
 
 #[test]
+fn after_a_cut_a_capped_node_dials_the_peers_that_it_lost_before_those_that_were_dead() {
+    let (dead, lost) = ((1..9).map(PeerId), (9..17).map(PeerId));
+    let mut world = World::new(17);
+    world.link(lost.clone());
+    for peer in dead.clone() {
+        assert!(dial(&mut world, peer));
+        world.peers.links.on_disconnected(&mut world.cx, peer);
+    }
+    world.wait(ms(3000));
+    lost.clone().for_each(|peer| world.peers.links.close(&mut world.cx, peer));
+    world.wait(ms(3000));
+    world.peers.links.limit_dials(Some(2));
+    let mut order = Vec::new();
+    for _ in 0..8 {
+        for peer in dead.clone().chain(lost.clone()) {
+            world.peers.links.connect(&mut world.cx, peer, LINK_LINGER);
+        }
+        world.peers.links.tend(&mut world.cx);
+        let dialled = pick!(world.effects().outputs, Output::Dial(peer) => *peer);
+        world.link(dialled.clone());
+        order.extend(dialled);
+    }
+    assert_eq!(sorted(order[..8].to_vec()), Vec::from_iter(lost));
+    assert_eq!(sorted(order[8..].to_vec()), Vec::from_iter(dead));
+}
+
+#[test]
 fn a_search_has_a_room_of_its_own_for_dials_but_not_beyond_the_upload_cap() {
     let mut world = World::new(4);
     let links = &mut world.peers.links;

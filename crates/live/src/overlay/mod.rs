@@ -433,8 +433,10 @@ impl Overlay {
                 && mine
                     .zip(epoch.validator(peer))
                     .is_some_and(|(mine, theirs)| mine.address.is_some() && mine.key > theirs.key);
-            let (dials, seems_down) =
-                (!waits && view.can_dial(cx.now, epoch, peer), view.links.seems_down(peer));
+            let has_room = view.links.dial_room() > 0 || view.links.must_queue(peer);
+            let is_due = view.links.is_dial_due(cx.now, peer);
+            let dials = !waits && has_room && is_due && view.is_reachable(cx.now, epoch, peer);
+            let seems_down = view.links.seems_down(peer);
             let signal = if dials && !seems_down { Signal::Connect } else { Signal::Keep };
             cx.raise(signal(peer, view.links.linger()));
             down.extend((dials && seems_down).then_some(peer));

@@ -152,6 +152,7 @@ impl Live {
                 || (live_block_bytes == 0 && members.may_be_named_soon(now)),
             is_seeding: self.transfers.is_seeding_block(),
             is_capped: self.egress.is_capped(),
+            is_held_back: self.egress.is_held_back(),
             has_backlog: self.egress.has_backlog(),
             lateness: now - self.timers.tick_at.min(self.timers.housekeeping_at),
         };

@@ -8,6 +8,7 @@
 
 mod feed;
 mod guests;
+mod reader;
 
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use self::feed::Feed;
 pub(crate) use self::feed::Source;
 use self::guests::Guests;
 pub(crate) use self::guests::{Guest, Referral, is_guest};
+use self::reader::Reader;
 use crate::bucket::Bucket;
 use crate::capacity::Intake;
 use crate::catalog::{BlobRecord, Record};
@@ -108,11 +110,10 @@ struct Seat {
     live_run: u32,
     /// The feed that it has just stopped. It may be about to ask for that root under another slot.
     stopped: Option<Feed>,
-    /// The chunks that were last read for it, and when.
-    read: Option<(Root, Verified)>,
+    /// For its old blocks and for its live ones.
+    readers: [Reader; 2],
+    /// When chunks were last read for it.
     read_at: Time,
-    /// The block of which it needs more from the disk.
-    waits_for: Option<Root>,
     /// It keeps its turn for so many more pieces, because it has no other upstream. That is good
     /// for a block that came after it connected, and after the last such block, so a lie gains little.
     precedence: u32,
@@ -136,12 +137,10 @@ impl Seat {
     }
 
     fn next_piece<'a>(&mut self, now: Time, source: impl Fn(&Feed) -> Source<'a>) -> Option<Piece> {
-        self.waits_for = None;
-        // A seat has one read. Its block keeps it until it is used up, or two blocks would take it from each other.
-        let reader = self.read.as_ref().and_then(|(root, held)| {
-            let feed = self.feeds.iter().find(|feed| feed.id.root == *root)?;
-            feed.next_chunk(held, true)?;
-            matches!(source(feed), Source::Disk).then_some(*root)
+        let owners = self.readers.each_mut().map(|reader| {
+            reader.waits_for = None;
+            let owner = reader.owner(&self.feeds);
+            owner.filter(|feed| matches!(source(feed), Source::Disk)).map(|feed| feed.id.root)
         });
         let live_count = self.feeds.partition_point(|feed| feed.is_live);
         let passed = if self.live_run >= OLD_PART - 1 { live_count } else { 0 };
@@ -152,16 +151,18 @@ impl Seat {
             if feed.is_done() || feed.is_pausing(now) != is_pausing {
                 continue;
             }
-            let root = feed.id.root;
+            let (root, kind) = (feed.id.root, usize::from(feed.is_live));
+            let reader = &mut self.readers[kind];
             let next = match source(feed) {
                 Source::Nothing => None,
                 Source::Arriving(held) => feed.next(held, false),
                 Source::Whole(held) => feed.next(held, true),
-                Source::Disk if self.waits_for.or(reader).is_some_and(|it| it != root) => None,
+                Source::Disk if reader.waits_for.or(owners[kind]).is_some_and(|it| it != root) => {
+                    None
+                }
                 Source::Disk => {
-                    let read = self.read.as_ref().filter(|(of, _)| *of == root);
-                    let next = read.and_then(|(_, held)| feed.next(held, true));
-                    self.waits_for = next.is_none().then_some(root);
+                    let next = reader.chunks_of(root).and_then(|held| feed.next(held, true));
+                    reader.waits_for = next.is_none().then_some(root);
                     next
                 }
             };
@@ -227,9 +228,8 @@ impl Serving {
             feeds: Vec::new(),
             live_run: 0,
             stopped: None,
-            read: None,
+            readers: Default::default(),
             read_at: now,
-            waits_for: None,
             precedence: 0,
             precedence_since: now,
             is_starved: true,
@@ -314,7 +314,9 @@ impl Serving {
     pub fn on_stop(&mut self, id: FollowerId, root: Root) {
         if let Some(seat) = self.seat(id) {
             seat.stopped = seat.feeds.extract_if(.., |feed| feed.id.root == root).next();
-            seat.read.take_if(|(of, _)| *of == root);
+            for reader in &mut seat.readers {
+                reader.read.take_if(|(of, _)| *of == root);
+            }
         }
     }
 }
@@ -402,7 +404,7 @@ impl Serving {
     }
 
     pub fn waits_for_disk(&self) -> bool {
-        self.seats.iter().any(|seat| seat.waits_for.is_some())
+        self.seats.iter().flat_map(|seat| &seat.readers).any(|reader| reader.waits_for.is_some())
     }
 
     /// The chunks to read for the followers that have waited longest. `on_disk` gives a root's. Those that
@@ -415,25 +417,27 @@ impl Serving {
         let (mut reads, mut left_bytes) = (Vec::<(BlockId, IndexSet)>::new(), READ_BYTES);
         let mut seats = Vec::from_iter(self.seats.iter_mut().filter(|_| now >= self.may_read_at));
         seats.sort_by_key(|seat| seat.read_at);
-        for seat in seats {
-            let feed = seat.feeds.iter().find(|feed| Some(feed.id.root) == seat.waits_for);
-            let Some(feed) = feed else {
-                seat.waits_for = None;
-                continue;
-            };
-            let (root, chunk_bytes) = (feed.id.root, feed.commitment.layout().chunk_bytes());
-            let chunks = feed.upcoming(&on_disk(root), READ_BYTES / chunk_bytes);
-            let bytes = (chunks.len() as usize * chunk_bytes).max(LEAST_READ_BYTES);
-            match reads.iter().find(|(id, _)| id.root == root) {
-                Some((_, theirs)) if *theirs == chunks => {}
-                None if bytes <= left_bytes => {
-                    left_bytes -= bytes;
-                    reads.push((feed.id, chunks));
+        for Seat { feeds, readers, read_at, .. } in seats {
+            for reader in readers.iter_mut().rev() {
+                let feed = feeds.iter().find(|feed| Some(feed.id.root) == reader.waits_for);
+                let Some(feed) = feed else {
+                    reader.waits_for = None;
+                    continue;
+                };
+                let (root, chunk_bytes) = (feed.id.root, feed.commitment.layout().chunk_bytes());
+                let chunks = feed.upcoming(&on_disk(root), READ_BYTES / chunk_bytes);
+                let bytes = (chunks.len() as usize * chunk_bytes).max(LEAST_READ_BYTES);
+                match reads.iter().find(|(id, _)| id.root == root) {
+                    Some((_, theirs)) if *theirs == chunks => {}
+                    None if bytes <= left_bytes => {
+                        left_bytes -= bytes;
+                        reads.push((feed.id, chunks));
+                    }
+                    _ => continue,
                 }
-                _ => continue,
+                let read = Some((root, Verified::new(feed.commitment)));
+                (*reader, *read_at) = (Reader { read, waits_for: None }, now);
             }
-            (seat.read, seat.read_at) = (Some((root, Verified::new(feed.commitment))), now);
-            seat.waits_for = None;
         }
         reads
     }
@@ -441,7 +445,8 @@ impl Serving {
     /// The disk has answered, with nothing if the read failed. It may have been another part's read.
     pub fn on_loaded(&mut self, now: Time, root: Root, pieces: Option<&Pieces>) {
         let Some(pieces) = pieces else { return self.may_read_at = now + PAUSE };
-        for (of, held) in self.seats.iter_mut().filter_map(|seat| seat.read.as_mut()) {
+        let readers = self.seats.iter_mut().flat_map(|seat| &mut seat.readers);
+        for (of, held) in readers.filter_map(|reader| reader.read.as_mut()) {
             if *of == root && held.count() == 0 {
                 held.add(pieces);
             }

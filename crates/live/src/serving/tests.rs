@@ -157,6 +157,33 @@ fn an_old_block_is_read_from_the_disk_a_little_at_a_time() {
 }
 
 #[test]
+fn a_live_block_that_has_left_memory_still_goes_before_later_ones_and_beside_an_old_one() {
+    let blocks = [SLOT - 10, SLOT - 1, SLOT].map(|slot| Sample::new(slot, 256));
+    let [old, late, new] = blocks.each_ref().map(|block| block.id());
+    let (mut world, mut serving) = (World::new(4), Serving::default());
+    let (held, cx) = (holding(&blocks[2], 0..512), &mut Cx::new(START, [0; 32]));
+    serving.on_connected(cx, FOLLOWER, PACKET_BYTES);
+    for block in &blocks {
+        let record = (world.know(block.header), block.id() != old);
+        serving.on_follow(cx, FOLLOWER, record, Stripe::NONE, false);
+    }
+    // The follower is behind, and the last pieces were of live blocks.
+    serving.seats[0].live_run = OLD_PART;
+    for _ in 0..400 {
+        cx.now += ms(2000);
+        let source = |_, id| if id == new { Source::Whole(&held) } else { Source::Disk };
+        serving.next_piece(cx.now, true, source);
+        for (id, chunks) in serving.next_reads(cx.now, |_| set(0..512)) {
+            let block = blocks.iter().find(|block| block.id() == id).unwrap();
+            serving.on_loaded(cx.now, id.root, Some(&block.pieces(&chunks)));
+        }
+    }
+    assert_eq!(Vec::from_iter(serving.unfinished().map(|(_, id)| id)), [new, old], "{late:?}");
+    let left = serving.seats[0].feeds[2].upcoming(&set(0..512), 256).len();
+    assert!(left < 200, "the old block lacks {left} chunks");
+}
+
+#[test]
 fn a_follower_may_have_only_so_many_blocks_open() {
     let (mut world, mut serving) = (World::new(4), Serving::default());
     let cx = &mut Cx::new(START, [0; 32]);
