@@ -1,0 +1,9 @@
+# W194: a follower whose chain lags denies a certified header (open)
+
+**Found by** the fourth test of the record.
+
+**How it showed.** With told slots and no fault, a follower was four slots behind. Its upstream gave the header of a certified block, and the follower said 404 for up to a second.
+
+**Cause.** By reading: the follower learns the slot of its upstream only from polls, so it does not yet know that it is behind. Its check of the list ends, though that has a header beyond its live slots.
+
+**Test.** `tests/bugs/ledgers/a_follower_whose_chain_lags_denies_a_certified_header.py`, which is expected to fail.
