@@ -19,3 +19,15 @@ Now the proposer [signs a range of slots](../crates/custody/src/custody/closing.
 | a reader that has had a slice waits 12 s for a silent proposer | most restarts and cuts then end with the true verdict, and not with *missing* |
 
 The second row is wrong if a power cut takes the root's record just after the signature, or if the disk is a snapshot from mid-stream. The block must then also be at nobody that a quorum hears.
+
+## The word is a signature
+
+Custody at first signed the word by itself. A host with no grant then spoke for another's slots (W177, W179), and nothing kept the key from signing them later (W170, W189).
+
+Now [the signer](../crates/signing/src/signer/passing.rs) notes the slots that this process has had the right to sign. The model check shows that no two hosts ever have that for one slot. It passes only those, and syncs them first.
+
+- **We first stored one floor.** Slots that are passed in a false future raise it above the present, and cutting it back reopens them. So the disk has eight spans, as the guard does.
+- **They are in the file of grants, and not in the guard,** so that a release carries them to the next disk.
+- **The right is noted when a slot is current, and not when the word is asked for.** By then its set may have ended, and its grants with it.
+
+A word covers up to 64 slots. If a chain tells a quorum a false slot while a client reads an empty one, it cannot use those slots afterwards.

@@ -6,7 +6,7 @@
 
 **Cause.** The validator could not rule out its spare without the new host's word, which does not count until that has its key.
 
-**Fix.** Half of the voters are enough if all answer, which mends sets of three. Among four it is open: the old host and the spare may be signing with the absent validator. The wait ends when any of those three returns.
+**Fix.** Half of the voters are enough if all answer, which mends sets of three. Among four it is open: the old host and the spare may be signing with the absent validator. The wait ends when any of those three returns. [No rule can end it sooner](../handing-over-a-key.md#what-is-left).
 
 **Test.** `a_new_host_takes_over_beside_a_silent_spare_…` in `crates/signing/tests/signer/returns.rs`.
 

@@ -1,4 +1,4 @@
-# C132: a key with a spare loses the told slot in which a joiner starts (open)
+# C132: a key with a spare loses the told slot in which a joiner starts
 
 **Found by** the second test of [releases](../the-keys-own-word.md).
 
@@ -6,6 +6,8 @@
 
 **Cause.** A voter's first vote begins after its current slot.
 
-**Why it is open.** It was found too late for an attempt. A joiner looks like a voter that has lost its disk, which may have given the slot to the spare.
+**Fix.** A spare that stands by asks for no vote. So a first vote reaches back to the slot since which it has stood by without a break. Beside a silent spare the slot is [still lost](../handing-over-a-key.md#what-is-left).
 
-**Test.** Its script, which is expected to fail.
+**Test.** `a_key_whose_spare_stands_by_keeps_…` in `crates/signing/tests/signer/spares.rs`, and its script.
+
+**Cost.** None.

@@ -1,4 +1,4 @@
-# C134: restarted keys without their spares and a new host wait for each other (open)
+# C134: restarted keys without their spares and a new host wait for each other
 
 **Found by** the test of the fixes of S34 and S35.
 
@@ -6,8 +6,8 @@
 
 **Cause.** A retired disk votes only if no voter answers as a spare. The new host answers so until it has its key, for which it needs one of them.
 
-**Fix.** None. Start the spares again before such a restart.
+**Fix.** A disk retires only if it [hands the key over](../handing-over-a-key.md) to a spare that stands by.
 
-**Test.** `tests/bugs/moves/restarted_keys_without_their_spares_and_a_new_host_wait_for_ever.py`.
+**Test.** `hosts_that_have_stopped_without_…` in `crates/signing/tests/signer/sites.rs`, and its script.
 
 **Cost.** None.

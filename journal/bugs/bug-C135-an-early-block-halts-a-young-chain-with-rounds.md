@@ -1,4 +1,4 @@
-# C135: an early block and a move cost a young chain with rounds later heights (open)
+# C135: an early block and a move cost a young chain with rounds later heights
 
 **Found by** the test of the fix of C133.
 
@@ -6,8 +6,8 @@
 
 **Cause.** With rounds, a release names an early block by the height that is a leeway before it. That stops at 0, which covers every height below the leeway.
 
-**Fix.** None. The chain needs a timeout to pass that round.
+**Fix.** `Taken` has a field for the first rounds of heights, so a release names the height itself.
 
-**Test.** `tests/bugs/moves/a_young_chain_with_rounds_halts_after_an_early_block_and_a_move.py`.
+**Test.** `a_release_after_an_early_block_takes_no_later_slot_of_a_young_chain` in `crates/signing/tests/signer/returns.rs`, and its script.
 
-**Cost.** None.
+**Cost.** A new bit in `taken`, on the wire and on disk. Earlier files read as before.

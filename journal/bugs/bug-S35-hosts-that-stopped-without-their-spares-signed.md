@@ -6,8 +6,8 @@
 
 **Cause.** A disk gave up its role only beside a spare that had just yielded.
 
-**Fix.** It does so unless its spare has stopped cleanly.
+**Fix.** A disk keeps its role then, but its spare [gains none](../handing-over-a-key.md) by the stop.
 
-**Test.** `hosts_that_have_stopped_wait_…` in `crates/signing/tests/signer/returns.rs`.
+**Test.** `no_key_signs_on_both_sides_…` in `crates/signing/tests/signer/sites.rs`, and its script.
 
-**Cost.** Two such hosts that restart together wait while another validator is down.
+**Cost.** Two such spares that take over together wait while another validator is down.

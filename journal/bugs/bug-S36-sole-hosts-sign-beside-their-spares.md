@@ -1,4 +1,4 @@
-# S36: hosts whose spares were stopped cleanly sign beside them (open)
+# S36: hosts whose spares were stopped cleanly sign beside them
 
 **Found by** the test of the fixes of S31, S34 and S35.
 
@@ -6,8 +6,8 @@
 
 **Cause.** A disk whose spare has stopped is sole, and is not retired at its own stop. Its release makes the spare's disk active, so each pair votes for itself.
 
-**Fix.** None. After a takeover, start the old hosts only once they can reach the other validators.
+**Fix.** A twin's stop no longer makes a spare's disk active. Only [a handover](../handing-over-a-key.md) or a quorum's grants do.
 
-**Test.** `tests/bugs/moves/hosts_whose_spares_were_stopped_cleanly_sign_beside_them.py`.
+**Test.** `hosts_whose_spares_were_stopped_…` in `crates/signing/tests/signer/sites.rs`, and its script.
 
-**Cost.** None.
+**Cost.** Two of four whose spares were down at their clean stops fail over only once every validator answers.

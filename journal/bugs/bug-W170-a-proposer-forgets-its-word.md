@@ -1,4 +1,4 @@
-# W170: a restarted proposer publishes in a slot that it called unused (open)
+# W170: a restarted proposer publishes in a slot that it called unused
 
 **Found by** the test of the proposer's word.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The word is not on disk.
 
-**Why it is open.** It was found too late for an attempt. The guard would have to refuse those slots.
+**Fix.** The signer syncs the slots to the file of grants before custody signs the word, and refuses them from then on. A release passes them to the next disk.
 
-**Test.** Its script, which is expected to fail.
+**Test.** `a_slot_that_was_passed_is_never_signed` in `crates/signing/tests/signer/passing.rs`, and its script.
+
+**Cost.** Two small syncs for each word. A chain that goes back cannot use those slots.

@@ -1,4 +1,4 @@
-# W177: a new host with no grant calls the old host's blocks abandoned (open)
+# W177: a new host with no grant calls the old host's blocks abandoned
 
 **Found by** the test of the proposer's word.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `give_word` needs no grant.
 
-**Why it is open.** It was found too late for an attempt. The word should need the same right as a header.
+**Fix.** The signer [gives its word](../a-proposers-word.md#the-word-is-a-signature) only for slots that this process has had the right to sign.
 
-**Test.** Its script, which is expected to fail.
+**Test.** `a_new_host_speaks_only_…` in `crates/signing/tests/signer/passing.rs`, and its script.
+
+**Cost.** Empty slots in which the proposer had no grants end with *missing*.

@@ -1,4 +1,4 @@
-# W179: a wiped proposer calls the chain's first block abandoned (open)
+# W179: a wiped proposer calls the chain's first block abandoned
 
 **Found by** the test of the proposer's word.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A new disk in a young chain with no known block passes for the key's first.
 
-**Why it is open.** It was found too late for an attempt. Without that exception, a new network's first empty slots would be *missing*.
+**Fix.** The signer [gives its word](../a-proposers-word.md#the-word-is-a-signature) only for slots that this process has had the right to sign.
 
-**Test.** Its script, which is expected to fail.
+**Test.** `a_wiped_node_does_not_speak_…` in `crates/signing/tests/signer/passing.rs`, and its script.
+
+**Cost.** So a new disk calls no earlier slot abandoned while a validator is away.

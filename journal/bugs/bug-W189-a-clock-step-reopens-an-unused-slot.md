@@ -1,4 +1,4 @@
-# W189: a clock that steps back lets a proposer use a slot that it called unused (open)
+# W189: a clock that steps back lets a proposer use a slot that it called unused
 
 **Found by** the fourth test of the record.
 
@@ -6,4 +6,8 @@
 
 **Cause.** `Parts::give_word` goes by the current slot, and signing never looks at the words that were given. This is W170 without a restart.
 
-**Test.** `tests/bugs/ledgers/a_clock_that_steps_back_lets_a_proposer_use_a_slot_that_it_called_unused.py`, which is expected to fail.
+**Fix.** That of W170.
+
+**Test.** `a_slot_that_was_passed_is_never_signed` in `crates/signing/tests/signer/passing.rs`, and its script.
+
+**Cost.** None beyond it.

@@ -53,7 +53,7 @@ impl Swarm {
         }
     }
 
-    /// Passes values on until no part has any. After most packets, all four queues are empty.
+    /// Passes values on until no part has any. After most packets, all five queues are empty.
     ///
     /// A part's commands are carried out before it gets the next report, so none refers to an ended link.
     fn route(&mut self) {
@@ -61,6 +61,8 @@ impl Swarm {
         loop {
             if let Some(output) = self.custody.poll_output() {
                 self.on_custody_output(output);
+            } else if let Some(slots) = self.custody.poll_pass() {
+                self.signer.pass(self.now, self.live.members(), slots);
             } else if let Some(output) = self.signer.poll_output() {
                 self.on_signer_output(output);
             } else if let Some(report) = self.live.poll_report() {
@@ -151,6 +153,9 @@ impl Swarm {
                     self.custody.on_header(self.now, members, **header);
                 }
                 self.live.obey(self.now, command);
+            }
+            signing::Output::Passed(slots) => {
+                self.custody.on_given_up(self.now, self.live.members(), slots);
             }
             signing::Output::Twin => self.custody.on_twin(self.now, self.live.members()),
             signing::Output::Witnessed(spans) => self.outputs.push_back(Output::Witnessed(spans)),

@@ -27,6 +27,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use swell_types::seam::Command;
 use swell_types::wire::grants::GrantFile;
+use swell_types::wire::repair::Slots;
 use swell_types::wire::signing::{Beacon, Signing};
 use swell_types::{Config, Membership, PeerId, Slot, Span, Time};
 
@@ -50,6 +51,8 @@ pub enum Output {
     Grants(Box<GrantFile>),
     /// Give this beacon to a peer, which passes it to any other process with this node's key.
     Beacon(PeerId, Box<Beacon>),
+    /// This key will never sign these slots, and no other process can have. Custody may say so.
+    Passed(Slots),
     /// Another process with this key may have confirmed blocks, which custody must now look for.
     Twin,
 }

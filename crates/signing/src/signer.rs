@@ -2,6 +2,7 @@
 
 mod disk;
 mod election;
+mod passing;
 mod stop;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -18,6 +19,7 @@ use swell_types::{
 };
 
 use self::election::Contact;
+use self::passing::Passing;
 use crate::grants::claimant::Claimant;
 use crate::grants::{Grants, taken};
 use crate::inquiry::Inquiry;
@@ -48,6 +50,7 @@ pub struct Signer {
     contact: Contact,
     claimant: Claimant,
     grants: Grants,
+    passing: Passing,
     start: Start,
     is_spare: bool,
     has_held_grants: bool,
@@ -114,6 +117,7 @@ impl Signer {
             contact: Contact::default(),
             claimant,
             grants: Grants::new(nonce),
+            passing: Passing::default(),
             start: Start::new(now, members),
             is_spare: false,
             has_held_grants: false,
@@ -149,14 +153,22 @@ impl Signer {
 
     /// True if this process [may sign](Self::may_sign) a slot, or will when its time has come.
     pub fn will_sign(&self, now: Time, members: &Membership, slot: Slot) -> bool {
-        let is_in_step = !self.standing.is_behind && !self.standing.is_outvoted;
         let is_free = self.inquiry(now).is_some_and(|inquiry| match self.signed(slot) {
             Some(_) => inquiry.is_over(),
             None => {
-                self.grants.are_held(now, slot, members) && !self.withholds(inquiry, members, slot)
+                !self.claimant.passed.contains(slot) && self.is_free(now, inquiry, members, slot)
             }
         });
-        is_in_step && members.has_set(slot) && !members.is_in_unknown_set(slot) && is_free
+        self.is_in_step(members, slot) && is_free
+    }
+
+    fn is_in_step(&self, members: &Membership, slot: Slot) -> bool {
+        let Standing { is_behind, is_outvoted, .. } = self.standing;
+        !is_behind && !is_outvoted && members.has_set(slot) && !members.is_in_unknown_set(slot)
+    }
+
+    fn is_free(&self, now: Time, inquiry: &Inquiry, members: &Membership, slot: Slot) -> bool {
+        self.grants.are_held(now, slot, members) && !self.withholds(inquiry, members, slot)
     }
 
     /// True if a slot has a block, or another process may have signed one that no peer has shown.
@@ -168,7 +180,9 @@ impl Signer {
                     && self.start.withholds(slot, inquiry, members, &self.config)
             }
         };
-        self.signed(slot).is_some() || matches!(&self.state, State::Inquiring(it) if is_lost(it))
+        self.claimant.passed.contains(slot)
+            || self.signed(slot).is_some()
+            || matches!(&self.state, State::Inquiring(it) if is_lost(it))
     }
 
     /// True if this process has the evidence and the grants by which to judge the slots of a set.
@@ -391,6 +405,7 @@ impl Signer {
         self.update_authority(now, members);
         self.witness.on_tick(cx!(self, now, members), links);
         self.review(now, members);
+        self.note_right(now, members);
         if let State::Inquiring(inquiry) = &mut self.state {
             inquiry.reach_out(cx!(self, now, members), links, &mut self.rng);
             self.grants.refused_at = self.witness.grantor.refused_at;
@@ -536,6 +551,7 @@ impl Signer {
         self.update_authority(now, members);
         self.witness.on_chain(cx!(self, now, members));
         self.review(now, members);
+        self.note_right(now, members);
     }
 
     /// Takes what peers have shown of this node's slot and validator set.

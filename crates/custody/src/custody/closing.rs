@@ -2,7 +2,7 @@
 //!
 //! A quorum's lists show that a slot has no certified block yet. But a proposer that is cut off, or whose chain lags, can
 //! still bring one. Only its own *word* rules that out: a signed range of slots that it has passed without a block.
-//! Relays and upstreams pass the word on. They can withhold it, but cannot forge it.
+//! The signer must first have given those slots up. Relays and upstreams pass the word on. They can withhold it, but cannot forge it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -11,8 +11,11 @@ use rand::seq::IteratorRandom;
 use swell_types::seam::Command;
 use swell_types::wire::lookup::{Lookup, Turn};
 use swell_types::wire::repair::Slots;
-use swell_types::{Checked, Dropped, Header, Offence, PeerId, PublicKey, Signature, Slot, Time};
+use swell_types::{
+    Checked, Dropped, Header, Membership, Offence, PeerId, PublicKey, Signature, Slot, Time,
+};
 
+use super::Custody;
 use super::parts::Parts;
 use crate::cx::{Cx, Env};
 use crate::links;
@@ -58,6 +61,20 @@ pub struct Closing {
     /// When a question about each was last given up.
     silent: BTreeMap<PublicKey, Time>,
     questions: BTreeMap<(PublicKey, Slot), Question>,
+    /// The slots that the signer has yet to be asked for.
+    to_pass: VecDeque<Slots>,
+}
+
+impl Custody {
+    /// Past slots in which the ledger has no block of this key, and which the signer should give up.
+    pub fn poll_pass(&mut self) -> Option<Slots> {
+        self.parts.closing.to_pass.pop_front()
+    }
+
+    /// The signer has given up these slots for good, and no other process can have signed them.
+    pub fn on_given_up(&mut self, now: Time, members: &Membership, slots: Slots) {
+        self.run(now, members, |parts, cx| parts.give_word(cx, slots));
+    }
 }
 
 impl Closing {
@@ -144,11 +161,10 @@ impl Parts {
     /// Seeks a proposer's word for a peer, or for this node.
     pub fn ask(&mut self, cx: &mut Cx, asker: Option<PeerId>, key: PublicKey, slot: Slot) {
         let Some(proposer) = cx.members.find(&key) else { return };
-        if key == cx.members.key() && self.closing.word(key, slot).is_none() {
-            self.give_word(cx, slot);
-        }
         let is_known = self.turn(cx, key, slot) != Turn::Unknown;
-        if asker.is_some() && key == cx.members.key() && !is_known && self.may_give_word(cx, slot) {
+        let is_own = key == cx.members.key() && !is_known && self.may_give_word(cx, slot);
+        let unused = if is_own { self.unused_from(cx, slot) } else { Slots::NONE };
+        if asker.is_some() && is_own && unused.is_empty() {
             // The peer asks again.
             return;
         }
@@ -160,7 +176,12 @@ impl Parts {
         let new = Question { began_at: cx.now, ..Question::default() };
         let it = questions.entry((key, slot)).or_insert(new);
         let is_given_up = asker.is_some() && cx.now - it.began_at >= PATIENCE;
-        if !is_known && !is_given_up && it.sent_at.is_none_or(|at| cx.now - at >= ASK_GAP) {
+        let is_due = !is_known && it.sent_at.is_none_or(|at| cx.now - at >= ASK_GAP);
+        if is_due && !unused.is_empty() {
+            it.sent_at = Some(cx.now);
+            it.asked.insert(proposer);
+            self.closing.to_pass.push_back(unused);
+        } else if is_due && !is_given_up {
             // A validator's question is relayed once.
             for peer in sources(cx, proposer, asker.is_none_or(links::is_follower)) {
                 it.sent_at = Some(cx.now);
@@ -183,9 +204,9 @@ impl Parts {
             || self.keeper.has_broken_off(cx, slot)
     }
 
-    /// Signs that this key has no block from a slot on, as far as this process can know that.
-    fn give_word(&mut self, cx: &Env, slot: Slot) {
-        let (members, key) = (cx.members, cx.members.key());
+    /// The past slots from one on in which this key has no block, as far as this process can know that.
+    fn unused_from(&self, cx: &Env, slot: Slot) -> Slots {
+        let members = cx.members;
         let count = match slot >= self.keeper.sole_proposer_from(cx) {
             true => SLOTS_PER_WORD,
             false => self.keeper.has_broken_off(cx, slot).into(),
@@ -195,9 +216,28 @@ impl Parts {
         let slots = self.keeper.until_own_header(cx, Slots { start: slot, end });
         // A node whose slot is wrong may come back to this one.
         let is_in_step = cx.view.is_caught_up(members) && !cx.view.is_ahead;
-        if !slots.is_empty() && is_in_step && self.keeper.is_in_touch(cx) {
-            let signature = cx.config.key.sign(&Turn::signed_bytes(&cx.config.chain, slots));
-            self.closing.keep(key, Word { slots, signature, at: cx.now });
+        if is_in_step && self.keeper.is_in_touch(cx) { slots } else { Slots::NONE }
+    }
+
+    /// Signs that this key has no block in these slots, and tells those who wait.
+    fn give_word(&mut self, cx: &mut Cx, slots: Slots) {
+        let (key, slots) = (cx.members.key(), self.keeper.until_own_header(cx, slots));
+        if slots.is_empty() {
+            return;
+        }
+        let signature = cx.config.key.sign(&Turn::signed_bytes(&cx.config.chain, slots));
+        self.closing.keep(key, Word { slots, signature, at: cx.now });
+        let open = self.closing.questions.range((key, slots.start)..(key, slots.end));
+        for slot in Vec::from_iter(open.map(|it| it.0.1)) {
+            self.close_question(cx, key, slot);
+        }
+    }
+
+    fn close_question(&mut self, cx: &mut Cx, key: PublicKey, slot: Slot) {
+        if let Some(it) = self.closing.questions.get_mut(&(key, slot)) {
+            it.asked.clear();
+            let askers = std::mem::take(&mut it.askers);
+            self.answer(cx, askers, key, slot);
         }
     }
 
@@ -252,11 +292,10 @@ impl Parts {
             Turn::Unused { .. } | Turn::Unknown => {}
         }
         let is_known = self.turn(cx, key, slot) != Turn::Unknown;
-        let question = self.closing.questions.get_mut(&(key, slot));
-        if let Some(it) = question.filter(|it| is_known || it.asked.is_empty()) {
-            it.asked.clear();
-            let askers = std::mem::take(&mut it.askers);
-            self.answer(cx, askers, key, slot);
+        if is_known
+            || self.closing.questions.get(&(key, slot)).is_some_and(|it| it.asked.is_empty())
+        {
+            self.close_question(cx, key, slot);
         }
     }
 }

@@ -105,6 +105,24 @@ async fn a_stream_whose_proposer_has_gone_is_abandoned_only_once_it_is_back() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "it is not called abandoned")]
+async fn known_issue_dead_proposer_a_broken_stream_is_called_abandoned_without_its_proposer() {
+    let cluster = Cluster::new(4);
+    let nodes = cluster.start().await;
+    let (mut reader, mut writer) =
+        (nodes[3].read_stream(0, None), nodes[0].open_stream(0).await.unwrap());
+    writer.write(b"a start").unwrap();
+    assert!(matches!(reader.next().await.unwrap(), StreamPart::Slice(_)));
+    nodes[0].shutdown().await;
+    advance(&nodes[1..], 5).await;
+    let end = reader.next().await.unwrap();
+    assert!(
+        matches!(end, StreamPart::End(StreamEnd::Abandoned { .. })),
+        "it is not called abandoned"
+    );
+}
+
+#[tokio::test]
 async fn a_followers_reader_ends_on_a_chain_that_stands_just_past_its_slot() {
     let cluster = Cluster::new(5);
     let (validators, key) = (&cluster.validators[..4], cluster.validators[4].key);

@@ -9,8 +9,11 @@
 //! - all its voters answer, one of them sole, and so do theirs. The other side then has no sole validator.
 //!
 //! A refusal counts as an answer, or validators that all have spares would wait for each other after an outage. But
-//! that of a process which has yet to take over does not, or two spares could do so with each other's help. One that
-//! has left the key to its spare votes only if every voter's answer counts.
+//! that of a process which has yet to take over does not, or two spares could do so with each other's help.
+//!
+//! **A disk has had the key only if a quorum has granted it, or its twin has handed it over.** A twin that has merely
+//! stopped may return. A *retired* disk has handed the key over, or has heard of such a stop. It is a spare, except
+//! that all its voters' answers are enough for it at once.
 
 use std::collections::BTreeMap;
 
@@ -107,11 +110,12 @@ impl Support {
         let live = |peer| self.words.get(&peer).filter(|it| it.heard_at.is_some());
         let sole = || voters.peers().filter_map(live).filter(|it| it.is_sole);
         // A holder with a lease has not heard of this process, and may take itself to be sole.
-        let has_all = role != Role::New
+        let has_waited = role != Role::New
             && !voters.are_sampled()
             && voters.peers().all(|it| live(it).is_some_and(|it| now - it.since >= REVOCATION))
             && sole().any(|it| it.rival < Some(Rival::Lease));
         let are_all_here = voters.peers().all(|it| live(it).is_some());
+        let has_all = has_waited || (role == Role::Retired && are_all_here);
         let excludes_spares = voters.are_sampled()
             || are_all_here
             || sole().any(|it| it.heard_at.is_some_and(|at| now - at < LEASE));
@@ -124,14 +128,13 @@ impl Support {
             // A twin needs more than half to take over.
             let has_most = voters.is_majority(supports)
                 || (are_all_here && !voters.is_majority(|it| !supports(it)));
-            ((has_all || role == Role::Retired) && are_all_heard)
-                || (has_had_key && excludes_spares && has_most)
+            (has_all && are_all_heard) || (has_had_key && excludes_spares && has_most)
         };
         let mut times = Vec::from_iter(self.words.values().filter_map(|it| it.heard_at));
         times.sort_unstable();
         match times[..times.partition_point(is_enough)].last().copied().max(self.yielded_at(now)) {
             Some(time) => Authority::AsOf(time),
-            None if has_had_key || has_all || role == Role::Retired => Authority::InDoubt,
+            None if has_had_key || has_all => Authority::InDoubt,
             None => Authority::Spare,
         }
     }

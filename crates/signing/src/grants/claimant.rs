@@ -9,11 +9,13 @@ use swell_types::wire::grants::{
 };
 use swell_types::{Config, Membership, PeerId, Slot, Time};
 
+use super::passed::Passed;
 use super::taken;
 use crate::slots::is_guessed;
 
 /// It changes whenever the disk must be told of the claimant.
-pub(crate) type Version = (ProcessId, usize, u8, bool, Role, Taken, Option<ProcessId>, Option<u32>);
+pub(crate) type Version =
+    (ProcessId, usize, u8, bool, Role, Taken, Option<ProcessId>, Option<u32>, u64);
 
 #[derive(Clone, Debug)]
 pub(crate) struct Claimant {
@@ -25,6 +27,8 @@ pub(crate) struct Claimant {
     pub role: Role,
     /// This process never signs what its past has taken.
     pub past: Past,
+    /// Nor does it sign these.
+    pub passed: Passed,
     /// The first told slot for which this process has had the key.
     first_held_in: Option<Slot>,
     /// The earlier processes of this disk, newest first. The guard has what they signed, so this one is their *heir*.
@@ -67,6 +71,7 @@ impl Claimant {
             host: config.host,
             role: Role::New,
             past: Past::default(),
+            passed: Passed::default(),
             first_held_in: None,
             copied: Vec::new(),
             ancestors: Vec::new(),
@@ -93,6 +98,8 @@ impl Claimant {
         let annex = file.annex.0.as_ref();
         (self.ancestors, self.had_twin) = (file.processes.0.clone(), file.has_twin);
         self.is_heir = true;
+        let passed = annex.and_then(|it| it.passed.0.as_ref());
+        passed.iter().flat_map(|it| &it.0).for_each(|&slots| self.passed.add(slots));
         self.told.clear();
         let hosts = annex.and_then(|it| it.host).zip(self.host);
         let has_rebooted = hosts.is_some_and(|(then, now)| then.0 == now.0 && then.1 != now.1);
@@ -136,6 +143,11 @@ impl Claimant {
             taken: if is_own { self.past.taken } else { past.taken },
             ..past.clone()
         });
+        if self.twin.is_some_and(|(twin, _)| past.is_left(twin, self.holder.process)) {
+            self.on_active();
+        } else if self.is_former_spare() {
+            self.role = Role::Retired;
+        }
     }
 
     /// True if an earlier process of this very disk has had the key.
@@ -158,7 +170,8 @@ impl Claimant {
     pub fn legacy(&self, members: &Membership) -> Past {
         let own = [self.holder.process].into_iter().chain(self.ended_ancestors());
         let released = own.chain(self.past.released.0.iter().copied()).take(MAX_RELEASED);
-        let taken = taken::union(self.past.taken, taken::signed(self.last_used, members));
+        let mut taken = taken::union(self.past.taken, taken::signed(self.last_used, members));
+        taken.until = taken.until.max(self.passed.last(members));
         Past { released: List(released.collect()), held_in: self.past.held_in, taken }
     }
 
@@ -187,6 +200,20 @@ impl Claimant {
         self.past.held_in = Some(slot);
     }
 
+    /// A voter knows of no process that has the key. A twin that has stopped may return, and takes itself to be active.
+    pub fn on_vacancy(&mut self) {
+        if self.is_former_spare() {
+            self.role = Role::Retired;
+        } else if self.role == Role::New {
+            self.role = Role::Active;
+        }
+    }
+
+    /// True if this disk has had a twin, and has not had the key since.
+    fn is_former_spare(&self) -> bool {
+        self.role == Role::Spare || (self.role == Role::New && self.had_twin && !self.is_copy)
+    }
+
     /// No other process has the key.
     pub fn on_active(&mut self) {
         if self.role != Role::Sole {
@@ -204,7 +231,17 @@ impl Claimant {
         let held_for = held_for.filter(|_| released.is_some() || taken != Taken::default());
         let doublings = held_for.and_then(Slot::checked_ilog2);
         let (process, count) = (self.holder.process, self.ancestors.len());
-        (process, count, self.unheard, self.has_twin(), self.role, taken, released, doublings)
+        (
+            process,
+            count,
+            self.unheard,
+            self.has_twin(),
+            self.role,
+            taken,
+            released,
+            doublings,
+            self.passed.version,
+        )
     }
 
     pub fn has_twin(&self) -> bool {

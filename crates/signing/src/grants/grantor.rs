@@ -64,6 +64,9 @@ pub(crate) struct Grantor {
     saving: Option<BTreeSet<PublicKey>>,
     /// What that file said of this disk.
     saved_claimant: Option<Version>,
+    /// The versions of the [passed slots](Claimant::passed) in that file, and in the last that was synced.
+    saved_passed: Option<u64>,
+    pub synced_passed: Option<u64>,
 }
 
 /// The process at the other end of a link.
@@ -94,7 +97,10 @@ impl Grantor {
                 self.is_unread = false;
                 file.iter().for_each(|file| self.on_read(file));
             }
-            GrantNews::Saved => (self.saving, self.is_failing) = (None, false),
+            GrantNews::Saved => {
+                (self.saving, self.is_failing) = (None, false);
+                self.synced_passed = self.saved_passed;
+            }
             GrantNews::Failed => self.is_failing = true,
         }
     }
@@ -274,6 +280,7 @@ impl Grantor {
             self.releases.retain(|key, _| held.contains(key) || linked.contains(key));
             self.left_at.retain(|key, _| self.grants.contains_key(key));
         }
+        self.saved_passed = Some(cx.claimant.passed.version);
         self.saving = Some(std::mem::take(&mut self.unsaved));
         cx.outputs.extend(self.file(cx.claimant, false).map(Output::Grants));
     }
@@ -288,6 +295,9 @@ impl Grantor {
             past: claimant.past.clone(),
             successions: List(successions),
             releases: List(self.releases.clone().into_iter().collect()),
+            passed: Trailing(
+                Some(List(claimant.passed.spans.clone())).filter(|it| !it.0.is_empty()),
+            ),
         };
         let file = GrantFile {
             origin: claimant.origin,

@@ -10,6 +10,7 @@
 pub(crate) mod authority;
 pub(crate) mod claimant;
 pub(crate) mod grantor;
+mod passed;
 mod sampled;
 pub(crate) mod taken;
 mod tenure;
@@ -86,6 +87,9 @@ struct Held {
     last_slot: Slot,
     /// True while the link lasts on which the lease began.
     is_renewed: bool,
+    /// When a validator that knew of no other holder first granted the key. It may have lost its disk, so a holder
+    /// of which others know may have its lease. Absent once that is over.
+    blank_since: Option<Time>,
 }
 
 impl Grants {
@@ -233,7 +237,7 @@ impl Grants {
             |peer| self.held.get(&peer).filter(|it| slot <= it.last_slot && test(peer, it));
         let rival = |peer| passed(peer).map(|it| taken::rival(&it.offer));
         let is_settled = |peer| rival(peer).is_some_and(|it| it <= Rival::Replaced);
-        let has_passed = |peer| passed(peer).is_some();
+        let has_passed = |peer| passed(peer).is_some_and(|it| it.blank_since.is_none());
         voters.is_majority(is_settled)
             || (!self.needs_votes && voters.has_two_thirds(is_settled))
             || voters.can_revoke(|peer| rival(peer).is_some_and(|it| it != Rival::Lease))
@@ -245,6 +249,14 @@ impl Grants {
         (self.nonce, self.support) = (nonce, Support::default());
         self.held.values_mut().for_each(|it| it.is_renewed = false);
         self.votes.are_contested |= self.needs_votes;
+    }
+
+    /// The twin has yielded to a beacon that this process `sent_at` that time.
+    pub fn on_yielded(&mut self, sent_at: Time, members: &Membership) {
+        let is_unbroken = self.support.yielded_at(sent_at).is_some();
+        let since = self.votes.unopposed_since.filter(|_| is_unbroken);
+        self.votes.unopposed_since = since.or((!is_guessed(members)).then(|| members.slot()));
+        self.support.twin_yielded_at = self.support.twin_yielded_at.max(Some(sent_at));
     }
 
     /// A twin may have signed any slot so far.
@@ -300,13 +312,17 @@ impl Grants {
             _ => rival == Rival::Stopped,
         };
         if is_vacant {
-            cx.claimant.on_active();
+            cx.claimant.on_vacancy();
         }
+        self.votes.unopposed_since.take_if(|_| self.support.yielded_at(now).is_none());
         self.votes.on_answer(peer, said, is_renewal, members);
         if self.needs_votes || said.nonce == self.nonce {
             let is_contested = rival != Rival::None;
             let (lease_end, last_slot) = (now + LEASE, Slot::MAX);
-            let held = Held { offer, is_contested, lease_end, last_slot, is_renewed: true };
+            let since = self.held.get(&peer).map_or(Some(now), |it| it.blank_since);
+            let blank_since = since.filter(|_| offer == Offer::default());
+            let held =
+                Held { offer, is_contested, lease_end, last_slot, is_renewed: true, blank_since };
             self.held.insert(peer, held);
         }
     }
@@ -319,6 +335,25 @@ impl Grants {
             && !self.voters.keys().all(|&slot| self.is_quorum(slot, members, is_leased))
         {
             self.held.retain(|_, it| now < it.lease_end);
+        }
+    }
+
+    /// Ends the leases that voters may have forgotten. If a quorum needs that, their holder may have signed until now.
+    fn revoke_forgotten(&mut self, cx: &mut Cx) {
+        let (now, members) = (cx.now, cx.members);
+        let is_due = |since: &mut Time| now - *since >= REVOCATION;
+        if self.held.values().all(|it| it.blank_since.is_none_or(|mut at| !is_due(&mut at))) {
+            return;
+        }
+        let quorums = |it: &Self| {
+            it.voters.keys().filter(|&&slot| it.is_quorum(slot, members, |_, _| true)).count()
+        };
+        let before = quorums(self);
+        self.held.values_mut().for_each(|it| _ = it.blank_since.take_if(is_due));
+        if quorums(self) > before {
+            let past = &mut cx.claimant.past;
+            past.taken.early_in = past.taken.early_in.max(Some(taken::present(members)));
+            self.floor = past.taken;
         }
     }
 
@@ -378,6 +413,7 @@ impl Grants {
     pub fn on_tick(&mut self, cx: &mut Cx, links: &Links, is_active: bool) {
         let (now, members) = (cx.now, cx.members);
         self.forget_lapsed(now, members);
+        self.revoke_forgotten(cx);
         if self.needs_voters {
             self.support.on_tick(now, links);
         }

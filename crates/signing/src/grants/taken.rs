@@ -15,26 +15,29 @@ pub(crate) const UNTOLD: Slot = Slot::MAX;
 /// a holder that ended with its disk, and that must do: the chain may be waiting for this very slot.
 pub(crate) fn covers(taken: Taken, slot: Slot, are_all_heard: bool, members: &Membership) -> bool {
     let latest = taken.early_in.max(taken.lost_in.filter(|_| !are_all_heard));
-    Some(slot) <= taken.until || latest.is_some_and(|it| could_sign(it, slot, members))
+    Some(slot) <= taken.until
+        || (Some(slot) <= taken.heights && slot == members.calendar().before(slot, 0))
+        || latest.is_some_and(|it| could_sign(it, slot, members))
 }
 
 pub(crate) fn union(one: Taken, other: Taken) -> Taken {
     Taken {
         until: one.until.max(other.until),
+        heights: one.heights.max(other.heights),
         early_in: one.early_in.max(other.early_in),
         lost_in: one.lost_in.max(other.lost_in),
     }
 }
 
-/// The latest slot that is named.
+/// The latest slot that is named, but for heights that were signed early.
 pub(crate) fn latest(taken: Taken) -> Option<Slot> {
     taken.until.max(taken.early_in).max(taken.lost_in)
 }
 
 pub(crate) fn map(taken: Taken, change: impl Fn(Slot) -> Slot) -> Taken {
-    let [until, early_in, lost_in] =
-        [taken.until, taken.early_in, taken.lost_in].map(|slot| slot.map(&change));
-    Taken { until, early_in, lost_in }
+    let [until, heights, early_in, lost_in] =
+        [taken.until, taken.heights, taken.early_in, taken.lost_in].map(|slot| slot.map(&change));
+    Taken { until, heights, early_in, lost_in }
 }
 
 /// The slot until which a holder may have signed.
@@ -46,16 +49,14 @@ pub(crate) fn present(members: &Membership) -> Slot {
 pub(crate) fn signed(last: Option<Slot>, members: &Membership) -> Taken {
     let present = present(members);
     let has_rounds = |slot| members.calendar().height(slot) != slot;
-    let early_in = match last.filter(|&last| last > present) {
-        Some(last) if has_rounds(last) && could_sign(present, last, members) => {
-            members.calendar().before(last, members.leeway() - 1)
-        }
-        Some(last) if is_false(last, present, members) => present,
+    let (heights, early_in) = match last.filter(|&last| last > present) {
+        Some(last) if has_rounds(last) && could_sign(present, last, members) => (Some(last), None),
+        Some(last) if is_false(last, present, members) => (None, Some(present)),
         _ => return Taken { until: last, ..Taken::default() },
     };
     let [round, _] = members.calendar().following(present, members.leeway() - 1);
     let is_near = |&it: &Slot| members.calendar().height(it) == members.calendar().height(present);
-    Taken { until: last.filter(is_near).or(Some(round)), early_in: Some(early_in), lost_in: None }
+    Taken { until: last.filter(is_near).or(Some(round)), heights, early_in, lost_in: None }
 }
 
 /// Puts the `current` slot in the place of false ones, which would keep the key from signing for good.

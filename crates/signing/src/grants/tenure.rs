@@ -77,7 +77,7 @@ impl Case<'_> {
         };
         if claim.needs_votes {
             let early_in = (claim.last_used > Some(claim.slot)).then_some(claim.slot);
-            let taken = Taken { until: Some(claim.slot), early_in, lost_in: None };
+            let taken = Taken { until: Some(claim.slot), early_in, ..Taken::default() };
             tenure.before_votes.get_or_insert(taken);
         }
         let offer = &mut tenure.offer;

@@ -3,7 +3,8 @@
 //! A [voter](super::voters) has one link to a key, and names its current slot in each answer. Its *vote* gives
 //! the process on that link the slots after that of its first answer, as far as that of its latest. Its votes on
 //! two links thus never overlap. This rule reads no clock, and holds even if the voter has lost its disk.
-//! A voter whose disk shows that it has voted for nobody else *renews* the vote of its last link.
+//! A voter whose disk shows that it has voted for nobody else *renews* the vote of its last link. While the twin stands
+//! by it asks for no vote, so a first one then reaches back to when it began to.
 //!
 //! By the clock, a vote reaches as far ahead as a block may be early, so no block waits for one. Told slots
 //! may stand still, and a takeover would then lose all those slots. So there a vote ends with the voter's own slot.
@@ -27,6 +28,8 @@ const RETRY: (Duration, Duration) = (Duration::from_millis(20), Duration::from_s
 pub(super) struct Votes {
     /// True if a voter may have voted for a twin before its next link to this process.
     pub are_contested: bool,
+    /// The slot since which the twin has stood by without a break, if it still does.
+    pub unopposed_since: Option<Slot>,
     /// The vote on each link that has had an answer.
     votes: BTreeMap<PeerId, Vote>,
     /// Each voter's last vote on an earlier link that gave any slot. No twin can get those slots.
@@ -121,7 +124,8 @@ impl Votes {
             self.began_after.remove(&peer);
         }
         let present = said.slot.max(members.slot());
-        let first = self.are_contested.then_some(present);
+        let first =
+            self.are_contested.then(|| present.min(self.unopposed_since.unwrap_or(present)));
         let renewed = self.began_after.get(&peer).filter(|_| is_renewal);
         let first = renewed.map_or(first, |&after| after.min(first));
         let firm = self.votes.get(&peer).filter(|vote| vote.is_firm);

@@ -44,7 +44,8 @@ impl Signer {
             _ if matches!(self.state, State::Stopping { .. }) => {}
             GrantNews::Saved | GrantNews::Failed => {
                 self.update_authority(now, members);
-                self.witness.answer_due(cx!(self, now, members))
+                self.witness.answer_due(cx!(self, now, members));
+                self.release_passed();
             }
             GrantNews::Read(None) | GrantNews::Unread => {}
         }

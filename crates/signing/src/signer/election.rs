@@ -57,7 +57,7 @@ impl Signer {
             self.claimant.on_twin(Holder::of_nonce(twin.sent.process), twin.lease, sent_at);
             let cx = cx!(self, now, members);
             self.grants.update_voters(cx);
-            self.on_echo(twin, sent_at, rank);
+            self.on_echo(members, twin, sent_at, rank);
         }
         if twin.is_some_and(|twin| twin.lease == Lease::Ended) {
             return;
@@ -95,7 +95,7 @@ impl Signer {
     }
 
     /// A twin has answered a beacon that this process `sent_at` that time. Beacons may come in any order.
-    fn on_echo(&mut self, twin: &Presence, sent_at: Time, rank: Rank) {
+    fn on_echo(&mut self, members: &Membership, twin: &Presence, sent_at: Time, rank: Rank) {
         let (Contact { echoed, ended, .. }, process) = (&mut self.contact, twin.sent.process);
         *echoed = Some((sent_at, process)).max(*echoed);
         if echoed.is_some_and(|it| it.1 != process) || *ended == Some(process) {
@@ -106,8 +106,8 @@ impl Signer {
             *ended = Some(process);
             self.claimant.role = if has_yielded { Role::Sole } else { Role::Active };
         } else if has_yielded && sent_at >= self.inquired_at {
-            let yielded_at = &mut self.grants.support.twin_yielded_at;
-            (*yielded_at, self.claimant.role) = (Some(sent_at).max(*yielded_at), Role::Active);
+            self.grants.on_yielded(sent_at, members);
+            self.claimant.role = Role::Active;
         } else if self.claimant.role == Role::Sole {
             self.claimant.role = Role::Active;
         }

@@ -20,8 +20,10 @@ impl Signer {
             State::Standby { .. } => false,
             State::Follower | State::Stopping { .. } => return,
         };
-        self.tell_twin(now);
         let mut past = self.claimant.legacy(members);
+        if let (Some(Rank::Active), Some((spare, _))) = (self.tell_twin(now), self.claimant.twin) {
+            past.leave_to(spare);
+        }
         if !is_final {
             past.taken.early_in = past.taken.early_in.max(Some(members.slot()));
         }
@@ -69,24 +71,23 @@ impl Signer {
         }
     }
 
-    /// A spare's twin then takes itself to be the only process, so the spare's disk starts again as a new one.
-    fn tell_twin(&mut self, now: Time) {
-        let rank = match self.claimant.role {
-            Role::Spare if self.is_standby(now) => Rank::Standby,
-            Role::Active => Rank::Active,
-            _ => return,
+    /// Leaves the key to a spare that stands by. A spare's twin takes itself to be the only process, so the spare's
+    /// disk starts again as a new one. Gives the rank of the last beacon, which may be lost.
+    fn tell_twin(&mut self, now: Time) -> Option<Rank> {
+        let has_spare = self.grants.support.yielded_at(now).is_some();
+        let rank;
+        (rank, self.claimant.role) = match self.claimant.role {
+            Role::Spare if self.is_standby(now) => (Rank::Standby, Role::New),
+            Role::Active if has_spare => (Rank::Active, Role::Retired),
+            _ => return None,
         };
-        if rank == Rank::Standby {
-            self.claimant.role = Role::New;
-        } else if self.claimant.has_twin() {
-            self.claimant.role = Role::Retired;
-        }
         let sent = Moment { process: self.process, nanos: now.as_nanos() };
         for (&peer, &echo) in &self.contact.relayed {
             let presence = Presence { sent, rank, echo: Some(echo), lease: Lease::Ended };
             let beacon = Beacon::sign(&self.config.chain, &self.config.key, presence);
             self.outputs.push_back(Output::Beacon(peer, beacon.into()));
         }
+        Some(rank)
     }
 
     pub(super) fn on_last_report(

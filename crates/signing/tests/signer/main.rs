@@ -7,9 +7,11 @@ mod histories;
 mod limits;
 mod model;
 mod moves;
+mod passing;
 mod places;
 mod returns;
 mod searches;
+mod sites;
 mod spares;
 mod starts;
 mod takeovers;
@@ -24,7 +26,7 @@ use swell_signing::{GrantNews, Output, Signer};
 use swell_types::seam::{Command, Link, Links, Report};
 use swell_types::wire::Control;
 use swell_types::wire::grants::GrantFile;
-use swell_types::wire::signing::Signing;
+use swell_types::wire::signing::{Beacon, Signing};
 use swell_types::*;
 
 fn key(index: usize) -> SecretKey {
@@ -42,6 +44,10 @@ struct Node {
     missed: Option<Slot>,
     /// The last [`Output::Grants`].
     grants: Option<Box<GrantFile>>,
+    /// The last [`Output::Beacon`].
+    beacon: Option<Beacon>,
+    /// The slots of each [`Output::Passed`].
+    passed: Vec<Slot>,
     /// True while the disk syncs no grants.
     is_stalled: bool,
 }
@@ -122,6 +128,8 @@ impl Net {
             disk: Vec::new(),
             missed: None,
             grants: None,
+            beacon: None,
+            passed: Vec::new(),
             is_stalled: false,
         }
     }
@@ -140,6 +148,21 @@ impl Net {
         let Node { signer, members, .. } = &mut self.nodes[index];
         signer.on_stopping(self.now, members);
         self.deliver(index);
+    }
+
+    /// Stops a node whose twin hears its last beacon, and writes what it makes of that.
+    fn stop_beside(&mut self, index: usize, twin: &mut Node) {
+        self.nodes[index].beacon = None;
+        self.stop(index);
+        if let Some(beacon) = self.nodes[index].beacon {
+            twins::hear(twin, self.now, Some(beacon));
+        }
+        twin.signer.on_report(self.now, &twin.members, &Report::Tick(Links::default()));
+        while let Some(output) = twin.signer.poll_output() {
+            if let Output::Grants(file) = output {
+                twin.save(self.now, file);
+            }
+        }
     }
 
     /// Starts a node again with its grants and its gap.
@@ -178,6 +201,8 @@ impl Net {
                 Output::Witnessed(spans) => self.nodes[from].disk = spans,
                 Output::Missed(slot) => self.nodes[from].missed = Some(slot),
                 Output::Grants(file) => self.nodes[from].save(self.now, file),
+                Output::Passed(slots) => self.nodes[from].passed.extend(slots.start..slots.end),
+                Output::Beacon(_, beacon) => self.nodes[from].beacon = Some(*beacon),
                 _ => {}
             }
         }

@@ -261,3 +261,26 @@ fn known_issue_a_move_keeps_a_slot_that_began_before_all_voters_stopped() {
     net.run(30.0);
     assert!(net.signs(10), "it loses its turn");
 }
+
+/// The old host has validator 1, and a lease from validator 2. Validator 3 has not heard it for long.
+#[test]
+fn a_new_host_waits_out_the_lease_that_a_voter_has_lost_with_its_disk() {
+    let mut net = running();
+    unlink(&mut net, [3]);
+    net.run(30.0);
+    let mut rest = Net { nodes: net.nodes.clone(), now: net.now, starts: 99, ..running() };
+    rest.links.clear();
+    rest.wipe(2);
+    rest.move_key();
+    unlink(&mut net, [2]);
+    rest.link(0, 2..4);
+    let mut signed = [Vec::new(), Vec::new()];
+    for slot in 11..45 {
+        for (side, signed) in [&mut net, &mut rest].into_iter().zip(&mut signed) {
+            side.begin(slot);
+            side.run(1.0);
+            signed.extend([slot - 1, slot, slot + 1].into_iter().filter(|&it| side.signs(it)));
+        }
+    }
+    assert!(signed[0].last() < signed[1].first() && signed[0].contains(&25), "{signed:?}");
+}

@@ -175,39 +175,41 @@ fn known_issue_old_hosts_that_all_return_apart_from_their_spares_do_not_sign() {
 }
 
 #[test]
-fn hosts_that_have_stopped_wait_even_if_their_spares_were_silent_or_another_spare_answers() {
-    for (silence, has_fourth_spare) in [(10.0, false), (2.0, true)] {
-        let mut net = mesh();
-        spares_of(&mut net, 2);
-        let mut fourth = net.process(3);
-        twins::introduce(&mut net.nodes[3], &mut fourth, net.now);
-        net.run(silence);
-        (0..3).for_each(|index| net.stop(index));
-        (0..4).for_each(|index| net.restart(index));
-        net.nodes[3] = fourth;
-        net.stop(3);
-        net.restart(3);
-        net.run(2.0);
-        assert!(!signs_among(&mut net, 3 + usize::from(has_fourth_spare), 100.0), "{silence}");
-    }
+fn hosts_that_have_left_their_keys_to_spares_wait_even_if_another_spare_answers() {
+    let mut net = mesh();
+    spares_of(&mut net, 2);
+    let mut fourth = net.process(3);
+    twins::introduce(&mut net.nodes[3], &mut fourth, net.now);
+    net.run(2.0);
+    (0..3).for_each(|index| net.stop(index));
+    (0..4).for_each(|index| net.restart(index));
+    net.nodes[3] = fourth;
+    net.stop(3);
+    net.restart(3);
+    net.run(2.0);
+    assert!(!signs_among(&mut net, 4, 100.0));
 }
 
 #[test]
 fn a_release_after_an_early_block_takes_no_later_slot_of_a_young_chain() {
-    let mut net = Net { slot: 1, ..Net::with(4, 4, false) };
-    let start = |net: &mut Net, index| {
-        net.wipe(index);
-        net.nodes[index] =
-            net.configured(index, |it| it.slot_duration = Duration::from_millis(400));
-        net.begin(1);
-    };
-    (0..4).for_each(|index| start(&mut net, index));
-    net.link(0, 1..4);
-    net.run(10.0);
-    net.nodes[0].begin_signing(net.now, 2);
-    net.stop(0);
-    start(&mut net, 0);
-    net.link(0, 1..4);
-    net.run(4.0);
-    assert_eq!([net.signs(2), net.signs(3)], [false, true]);
+    for rounds in [1, 10] {
+        let mut net = Net { slot: rounds, ..Net::with(4, 4, false) };
+        let start = |net: &mut Net, index| {
+            net.wipe(index);
+            net.nodes[index] = net.configured(index, |it| {
+                it.slot_duration = Duration::from_millis(400);
+                it.rounds_per_height = NonZeroU64::new(rounds).unwrap();
+            });
+            net.begin(rounds);
+        };
+        (0..4).for_each(|index| start(&mut net, index));
+        net.link(0, 1..4);
+        net.run(10.0);
+        net.nodes[0].begin_signing(net.now, 2 * rounds);
+        net.stop(0);
+        start(&mut net, 0);
+        net.link(0, 1..4);
+        net.run(4.0);
+        assert_eq!([2, 3].map(|height| net.signs(height * rounds)), [false, true], "{rounds}");
+    }
 }

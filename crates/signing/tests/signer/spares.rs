@@ -228,3 +228,57 @@ fn a_rich_spare_takes_over_beside_peers_that_restart_and_need_its_grant() {
     }
     assert_eq!([0, 2, 3].map(|index| net.nodes[index].is_ready(net.now)), [true; 3]);
 }
+
+/// Validator 2 is down, and validator 3 starts only in the slot for which the chain waits.
+fn signs_with_a_late_voter(does_spare_stand_by: bool) -> bool {
+    let mut net = started(4);
+    net.link(0, 1..3);
+    net.run(10.0);
+    let mut spare = spares_of(&mut net, 1).remove(0);
+    net.run(1.0);
+    net.wipe(2);
+    for slot in 10..14 {
+        net.begin(slot);
+        net.run(1.0);
+        if does_spare_stand_by {
+            twins::introduce(&mut spare, &mut net.nodes[0], net.now);
+        }
+    }
+    net.link(0, [3]);
+    net.run(1.0);
+    net.signs(13)
+}
+
+#[test]
+fn a_key_whose_spare_stands_by_keeps_the_told_slot_in_which_a_voter_starts() {
+    assert!(signs_with_a_late_voter(true));
+}
+
+#[test]
+#[should_panic(expected = "it loses its turn")]
+fn known_issue_late_voter_a_key_whose_spare_is_silent_keeps_the_told_slot_in_which_a_voter_starts()
+{
+    assert!(signs_with_a_late_voter(false), "it loses its turn");
+}
+
+#[test]
+#[should_panic(expected = "it takes longer")]
+fn known_issue_slow_takeover_three_spares_of_four_take_over_within_twelve_seconds() {
+    let mut net = mesh();
+    let spares = spares_of(&mut net, 3);
+    net.run(2.0);
+    for (index, spare) in spares.into_iter().enumerate() {
+        net.wipe(index);
+        net.nodes[index] = spare;
+    }
+    assert!(signs_among(&mut net, 4, 11.0), "it takes longer");
+}
+
+#[test]
+#[should_panic(expected = "it takes longer")]
+fn known_issue_slow_takeover_a_spare_that_starts_after_the_crash_takes_over_within_twelve_seconds()
+{
+    let mut net = mesh();
+    net.move_key();
+    assert!(signs_among(&mut net, 4, 11.0), "it takes longer");
+}

@@ -2,12 +2,15 @@
 
 use bytes::Bytes;
 
+use super::repair::Slots;
 use super::signing::statement;
 use super::{Field, List, Malformed, Sink, wire_enum, wire_struct};
 use crate::{ChainId, PublicKey, SecretKey, Signature, Slot};
 
 /// A [`Past`] names at most so many processes.
 pub const MAX_RELEASED: usize = 8;
+/// A disk has so many spans of slots that its key has passed.
+pub const MAX_PASSED: usize = 8;
 /// A disk remembers so many of the processes that have run on it.
 pub const MAX_ANCESTORS: usize = 16;
 /// A disk has the grants of at most so many keys, which is more than all retained sets have.
@@ -71,7 +74,7 @@ wire_enum! {
         2 => Active,
         /// It has had the key, and its spare has stopped.
         3 => Sole,
-        /// It has left the key to its spare.
+        /// It has left the key to its spare, or is a spare whose twin has stopped without leaving it the key.
         4 => Retired,
     }
 }
@@ -86,6 +89,20 @@ wire_struct! {
         pub held_in: Option<Slot>,
         /// What may have been signed by those processes, or with those grants.
         pub taken: Taken,
+    }
+}
+
+impl Past {
+    /// Says that the latest process has left the key to a spare, which is named second with its bits inverted.
+    pub fn leave_to(&mut self, spare: ProcessId) {
+        let names = &mut self.released.0;
+        names.insert(names.len().min(1), spare.map(|byte| !byte));
+        names.truncate(MAX_RELEASED);
+    }
+
+    /// True if that process has [left the key](Self::leave_to) to that spare.
+    pub fn is_left(&self, by: ProcessId, to: ProcessId) -> bool {
+        self.released.0.starts_with(&[by, to.map(|byte| !byte)])
     }
 }
 
@@ -143,16 +160,32 @@ wire_struct! {
     }
 }
 
-wire_struct! {
-    /// The slots that a key's earlier holders may have signed.
-    #[derive(Copy, Default)]
-    pub struct Taken {
-        /// This slot and all before it.
-        pub until: Option<Slot>,
-        /// All that could be signed while the chain was in this slot.
-        pub early_in: Option<Slot>,
-        /// The same, for a holder that was replaced on its own socket by a process with another disk.
-        pub lost_in: Option<Slot>,
+/// The slots that a key's earlier holders may have signed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Taken {
+    /// This slot and all before it.
+    pub until: Option<Slot>,
+    /// The first round of each height, as far as this slot.
+    pub heights: Option<Slot>,
+    /// All that could be signed while the chain was in this slot.
+    pub early_in: Option<Slot>,
+    /// The same, for a holder that was replaced on its own socket by a process with another disk.
+    pub lost_in: Option<Slot>,
+}
+
+/// The first byte has a bit for `until` and one for `heights`.
+impl Field for Taken {
+    fn write(&self, sink: &mut impl Sink) {
+        sink.put(&(u8::from(self.until.is_some()) | u8::from(self.heights.is_some()) << 1));
+        self.until.iter().chain(&self.heights).for_each(|slot| slot.write(sink));
+        sink.put(&self.early_in).put(&self.lost_in);
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
+        let bits = Some(u8::read(input)?).filter(|&bits| bits < 4).ok_or(Malformed)?;
+        let mut slot = |bit| (bits & bit != 0u8).then(|| Slot::read(input)).transpose();
+        let (until, heights) = (slot(1)?, slot(2)?);
+        Ok(Self { until, heights, early_in: Field::read(input)?, lost_in: Field::read(input)? })
     }
 }
 
@@ -286,6 +319,8 @@ wire_struct! {
         pub successions: List<(Slot, Option<Predecessor>), MAX_GRANTS>,
         /// Other keys' last releases.
         pub releases: List<(PublicKey, Release), MAX_GRANTS>,
+        /// The slots for which this disk has said that its key has no block.
+        pub passed: Trailing<List<Slots, MAX_PASSED>>,
     }
 }
 

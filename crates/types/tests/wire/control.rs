@@ -120,7 +120,7 @@ fn repairs(header: Header) -> Vec<(&'static str, Control)> {
 fn signings(header: Header) -> Vec<(&'static str, Control)> {
     let (key, signature, nonce) = (header.proposer, header.signature, [6; 16]);
     let spans = List(vec![(header.into(), header.into())]);
-    let taken = Taken { until: Some(300), early_in: None, lost_in: Some(7) };
+    let taken = Taken { until: Some(300), lost_in: Some(7), ..Taken::default() };
     let past = Past { released: List(vec![[5; 8]]), held_in: Some(290), taken };
     let release = Release { past: past.clone(), signature };
     let predecessor = Predecessor {

@@ -1,0 +1,150 @@
+//! Every way in which four validators and their spares can end, and start again on two sides of a partition.
+
+use self::End::*;
+use super::spares::{mesh, spares_of};
+use super::*;
+
+/// How a validator's processes have ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum End {
+    /// It had no spare, and has crashed.
+    Alone,
+    /// Both have crashed.
+    Crashed,
+    /// The active one has stopped while its spare stood by.
+    HandedOver,
+    /// It has stopped after its spare had crashed.
+    AfterCrash,
+    /// It has stopped after its spare had stopped.
+    AfterStop,
+}
+
+const ENDS: [End; 5] = [Alone, Crashed, HandedOver, AfterCrash, AfterStop];
+
+/// The net has the disks of the active processes. The spares' disks are beside it.
+fn ended(ends: [End; 4]) -> (Net, Vec<Node>) {
+    let mut net = mesh();
+    let mut spares = spares_of(&mut net, ends.iter().filter(|&&it| it != Alone).count());
+    for _ in 0..5 {
+        net.run(1.0);
+        for (index, spare) in spares.iter_mut().enumerate().filter(|it| ends[it.0] != AfterCrash) {
+            twins::introduce(&mut net.nodes[index], spare, net.now);
+        }
+    }
+    for (index, spare) in spares.iter_mut().enumerate() {
+        spare.signer.on_report(net.now, &spare.members, &Report::Tick(Links::default()));
+        let mut own = std::mem::replace(&mut net.nodes[index], spare.clone());
+        if ends[index] == AfterStop {
+            net.stop_beside(index, &mut own);
+        }
+        net.deliver(index);
+        *spare = std::mem::replace(&mut net.nodes[index], own);
+    }
+    net.run(0.25);
+    for (index, spare) in spares.iter_mut().enumerate() {
+        match ends[index] {
+            HandedOver => net.stop_beside(index, spare),
+            AfterCrash | AfterStop => net.stop(index),
+            Alone | Crashed => {}
+        }
+    }
+    (net, spares)
+}
+
+/// Starts these disks on one side, and gives the keys that sign there in the end.
+fn signers(net: &mut Net, disks: [Option<&Node>; 4]) -> [bool; 4] {
+    for (index, disk) in disks.iter().enumerate() {
+        net.wipe(index);
+        if let Some(disk) = disk {
+            net.nodes[index] = (*disk).clone();
+            net.restart(index);
+        }
+    }
+    let up = Vec::from_iter((0..4).filter(|&it| disks[it].is_some()));
+    up.iter().for_each(|&one| net.link(one, up.iter().copied().filter(|&it| it > one)));
+    net.run(50.0);
+    net.begin(net.slot + 10);
+    net.run(2.0);
+    std::array::from_fn(|index| net.nodes[index].may_sign(net.now, net.slot).is_ok())
+}
+
+/// Those with spares come first, and the order of the others does not matter.
+fn all_ends() -> impl Iterator<Item = [End; 4]> {
+    let choices = (0..5usize.pow(4)).map(|n| [0, 1, 2, 3].map(|it| n / 5usize.pow(it) % 5));
+    choices.filter(|it| it.iter().rev().is_sorted()).map(|it| it.map(|nth| ENDS[nth]))
+}
+
+/// The two sides of a partition. The first has the spares of the validators whose bits are set, or nothing of them.
+fn sides(ends: [End; 4], swapped: u8) -> [[bool; 4]; 2] {
+    [0, 1].map(|side| {
+        let (mut net, spares) = ended(ends);
+        let first = net.nodes.clone();
+        let disk =
+            |it: usize| if swapped >> it & 1 == side { first.get(it) } else { spares.get(it) };
+        signers(&mut net, [0, 1, 2, 3].map(disk))
+    })
+}
+
+fn both_sign(ends: [End; 4], swapped: u8) -> bool {
+    let [one, other] = sides(ends, swapped);
+    (0..4).any(|it| one[it] && other[it])
+}
+
+/// The first side has validator 3, which has no spare.
+#[test]
+fn no_key_signs_on_both_sides_while_one_validator_has_no_spare() {
+    for ends in all_ends().filter(|it| it[3] == Alone) {
+        for swapped in 0..8 {
+            let stopped = || (0..3).filter(|&it| ends[it] == AfterStop).map(|it| swapped >> it & 1);
+            let has_all = (0..3).all(|it| ends[it] != Alone || swapped >> it & 1 == 0);
+            // The known issues below have these.
+            let is_known = stopped().any(|it| it == 1) && (has_all || stopped().any(|it| it == 0));
+            assert!(is_known || !both_sign(ends, swapped), "{ends:?} {swapped:03b}");
+        }
+    }
+}
+
+#[test]
+fn hosts_whose_spares_were_stopped_do_not_sign_beside_them() {
+    let [spares, hosts] = sides([AfterStop, AfterStop, Alone, Alone], 0b111);
+    assert_eq!([spares, hosts], [[false; 4], [true, true, true, false]]);
+}
+
+#[test]
+#[should_panic(expected = "both sign")]
+fn known_issue_old_hosts_that_know_of_no_spare_do_not_sign_while_every_validator_is_elsewhere() {
+    assert!(!both_sign([AfterStop, AfterStop, AfterStop, Alone], 0b111), "both sign");
+}
+
+#[test]
+#[should_panic(expected = "both sign")]
+fn known_issue_crossed_hosts_do_not_grant_their_keys_to_each_others_successors() {
+    assert!(!both_sign([AfterStop, AfterStop, Alone, Alone], 0b101), "both sign");
+}
+
+#[test]
+fn the_first_hosts_go_on_without_their_spares_if_all_return() {
+    for ends in all_ends() {
+        let (mut net, _) = ended(ends);
+        let first = net.nodes.clone();
+        assert_eq!(signers(&mut net, [0, 1, 2, 3].map(|it| first.get(it))), [true; 4], "{ends:?}");
+    }
+}
+
+#[test]
+fn the_spares_go_on_if_every_validator_answers_and_one_has_no_spare() {
+    for ends in all_ends().filter(|it| it[3] == Alone) {
+        let (mut net, spares) = ended(ends);
+        let first = net.nodes.clone();
+        let disks = [0, 1, 2, 3].map(|it| spares.get(it).or(first.get(it)));
+        assert_eq!(signers(&mut net, disks), [true; 4], "{ends:?}");
+    }
+}
+
+#[test]
+fn hosts_that_have_stopped_without_their_spares_go_on_beside_a_new_host() {
+    let (mut net, _) = ended([AfterCrash, AfterCrash, Alone, Alone]);
+    let (first, new) = (net.nodes.clone(), net.process(3));
+    let disks = [0, 1, 2, 3].map(|it| Some(if it == 3 { &new } else { &first[it] }));
+    assert_eq!(signers(&mut net, disks), [true; 4]);
+}
