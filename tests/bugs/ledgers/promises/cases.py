@@ -729,6 +729,13 @@ async def several(net):
         "a_list_is_sorted",
         listed == sorted(listed, key=lambda it: (it["proposer"], it["root"])),
     )
+    before = (await net.status(d))["counters"]["received_bytes"]
+    for _ in range(10):
+        await net.block(60_000, b)
+        await sleep(0.2)
+    after = (await net.status(d))["counters"]["received_bytes"]
+    cost = {name: after[name] - before[name] for name in after if name != "train"}
+    hold("P63", "small_blocks_cost_little", sum(cost.values()) < 1.5 * 600_000, cost)
     for size in (0, 1, 2047, 2048, 2049, 45056, 45057, 66_000, 8_000_000):
         block, root = await net.block(size, b)
         hold("P2", "lengths_at_the_edges", await net.has(d, root, block), size)
@@ -886,13 +893,6 @@ async def links(net):
         "an_idle_network_is_quiet",
         sorted(it.sent() - was for it, was in zip(hosts, sent, strict=True))[4] < 50_000,
     )
-    before = (await net.status(slow))["counters"]["received_bytes"]
-    for _ in range(10):
-        await deliver(os.urandom(60_000))
-        await sleep(0.2)
-    after = (await net.status(slow))["counters"]["received_bytes"]
-    cost = {name: after[name] - before[name] for name in after if name != "train"}
-    hold("P63", "small_blocks_cost_little", sum(cost.values()) < 1.5 * 600_000, cost)
 
     await net.stop(slow)
     blocks = [await net.block(1_000_000) for _ in range(3)]

@@ -34,6 +34,7 @@ class Settings:
     bls = 1
     crooked = 0  # whether the last validator is $CROOKED
     offline, loss = 0, 0  # for the whole run: how many validators, and the percentage of packets
+    delay_ms = 0  # the longest one-way delay
     mbps, size = 0, 60000
     even = 0  # all blocks have `size`, and uploads are counted
     again, streams = 8, 25  # percentages of blocks that repeat old bytes, and that are streamed
@@ -313,6 +314,8 @@ class Soak(Rig):
         if c.mode != "clock":
             if host.untold or host.paused or c.mode == "rounds" and r.random() < 0.03:
                 return
+            if r.random() < 0.1:
+                await sleep(r.random() * 2 * PACE_S)
             await self.call(host, "advance", f"/v1/slots/{slot}", b"", slot=slot)
             for key in keys if c.mode == "rounds" else []:
                 await self.call(host, "name", f"/v1/slots/{slot}/proposer", {"key": key}, slot=slot)
@@ -858,6 +861,15 @@ class Soak(Rig):
                 await getattr(self, "f_" + r.choice(c.faults.split(",")))(host)
                 host.busy = False
 
+    async def add_delays(self):
+        self.spawn("delay", sys.executable, Path(__file__).with_name("delay.py"), c.delay_ms)
+        assert await until(lambda: "far:" in Path("/proc/net/dev").read_text(), 10)
+        for device in ("all", "far"):
+            Path(f"/proc/sys/net/ipv4/conf/{device}/rp_filter").write_text("0")
+        setup = "link set far up txqueuelen 5000\nroute add default dev far table 7\n"
+        setup += "".join(f"rule add iif h{it.i} table 7\n" for it in self.hosts)
+        sh("ip", "-batch", "-", stdin=setup)
+
     async def play(self):
         self.bytes, self.roots, self.slots, self.named, self.announced = {}, [], [], {}, set()
         for entry in self.entries:
@@ -881,6 +893,8 @@ class Soak(Rig):
             await self.add_follower(validators[: 2 - i % 2], c.mbps)
         if c.crooked:
             validators[-1].role = "crooked"
+        if c.delay_ms:
+            await self.add_delays()
         self.honest = [it for it in self.hosts if it.role != "crooked"]
         if "disk" in c.faults or "clock" in c.faults:
             sh(

@@ -34,6 +34,8 @@ MODES = {
     "storm": "n=10 offline=3 loss=5 followers=0 mbps=20 size=1000000 even=1 slot_ms=6200"
     " reads=0 supplies=0 streams=0 series=0",
     "third-away": "n=10 offline=3 followers=0 slot_ms=500 series=1 faults=kill,term,pause,cut,loss",
+    "far": "mode=rounds n=5 delay_ms=150 mbps=20 size=30000 series=3"
+    f" faults={PROCESS},{LINKS},wipe,drain,untold",
     "liar": "n=5 crooked=1 slot_ms=500 series=1 faults=kill,pause,cut,wipe,loss",
 }
 
@@ -79,7 +81,7 @@ def main():
     parser.add_argument("modes", nargs="*", default=["cases", *MODES])
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     parser.add_argument("--seconds", type=int, default=110, help="of faults, in each mode")
-    parser.add_argument("--jobs", type=int, default=8)
+    parser.add_argument("--jobs", type=int, default=9)
     parser.add_argument("--set", nargs="*", default=[], help="settings of load.py, for every mode")
     parser.add_argument("--out", type=Path, help="for records and logs")
     parser.add_argument("--again", action="store_true", help="only judge the records in --out")
