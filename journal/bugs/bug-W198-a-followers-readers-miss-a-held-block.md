@@ -1,0 +1,9 @@
+# W198: a follower with one upstream down tells readers missing of a block that it holds (open)
+
+**Found by** the test of the operator's procedures.
+
+**How it showed.** The chain named its proposers, and a follower started while one of its three upstreams was down. It was ready, and held an earlier certified block. Every reader of that slot was told *missing* after 5 s. `2e02cc78` says *abandoned*.
+
+**Cause.** `Keeper::support` needs all upstreams for an unnamed header, so the slot stays `Age::Disputed`. The list then says "ask again", but `patience` in `handle/reader.rs` ends a reader with *missing*.
+
+**Test.** `tests/bugs/run W198`.
