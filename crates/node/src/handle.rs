@@ -155,11 +155,11 @@ impl Node {
         let listing = listing.recv_timeout(GRACE);
         let store = self.0.store.upgrade().ok_or(Error::Stopped)?;
         match listing {
-            _ if store.has_just_gone() => Ok(IndexSet::EMPTY),
-            Ok(Ok((_, chunks))) => Ok(chunks),
+            // The protocol hears of a lost file only after the store has noticed.
+            Ok(Ok((_, chunks))) => Ok(chunks.intersection(&store.indexes_in_place(root))),
             _ if store.may_have_more(root) => Err(Error::Unreadable),
             // The protocol cannot say whether the block has expired, so all that the disk has is listed.
-            _ => Ok(store.indexes(root)),
+            _ => Ok(store.indexes_in_place(root)),
         }
     }
 

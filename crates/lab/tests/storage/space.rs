@@ -141,3 +141,30 @@ fn a_block_that_drips_is_merged_and_refuses_no_save() {
     store.prune(1);
     assert_eq!(files(&disk, ".custody"), [""; 0]);
 }
+
+#[test]
+fn a_claim_that_waits_for_a_slot_keeps_its_last_one_on_disk() {
+    use swell_protocol::custody::{DiskNews, Input};
+    let (disk, block) = (swell_lab::disk::MemoryDisk::default(), crate::Block::new(1, 100));
+    let (from, commitment) = (crate::key().public(), block.header.commitment);
+    crate::open(&disk).save(&block.header, block.pieces(0..32)).unwrap();
+    for slot in [Some(150), None] {
+        let (store, claim) =
+            (crate::open(&disk), swell_protocol::Claim::Adopted { from, slot, left_ms: 0 });
+        store.claim(commitment, claim, block.pieces(0..0).into()).unwrap();
+        store.pass(1);
+    }
+    let store = swell_store::Store::open(
+        std::sync::Arc::new(disk),
+        &crate::chain(),
+        &crate::key(),
+        Default::default(),
+    );
+    let has_slot = |news: &swell_protocol::Input| match news {
+        swell_protocol::Input::Custody(Input::Disk(DiskNews::Restored(entry))) => {
+            entry.claims.iter().any(|(claim, _)| claim.slot() == Some(150))
+        }
+        _ => false,
+    };
+    assert!(store.unwrap().take_news().iter().any(has_slot));
+}

@@ -3,7 +3,7 @@
 use std::fs;
 use std::sync::Arc;
 
-use crate::common::{Cluster, PATIENCE, block, eventually, next_named};
+use crate::common::{Cluster, PATIENCE, block, eventually, header_of, next_named};
 use crate::rig::Store;
 use swell_codec::Root;
 use swell_node::Node;
@@ -62,13 +62,30 @@ async fn mends_rot(slot: u64) {
     assert!(nodes[1].status().await.unwrap().store.damaged_chunks > 0);
 }
 
+/// Node 1 has lost its only segment. It may list the block again once it has saved it in another.
+fn assert_lists_nothing_that_is_gone(cluster: &Cluster, node: &Node, root: Root) {
+    let listed = node.custody(root).unwrap_or_default();
+    let mut files = fs::read_dir(cluster.data_dir(1)).into_iter().flatten().flatten();
+    let has_segment = files.any(|it| it.path().extension().is_some_and(|it| it == "custody"));
+    assert!(listed.is_empty() || has_segment, "{listed:?}");
+}
+
+#[tokio::test]
+async fn chunks_are_not_listed_between_their_loss_and_the_news_of_it() {
+    let cluster = Cluster::new(4);
+    let nodes = cluster.start().await;
+    let (root, _) = spread(&nodes).await;
+    fs::remove_file(cluster.data_dir(1).join("000000000000.custody")).unwrap();
+    assert_lists_nothing_that_is_gone(&cluster, &nodes[1], root);
+}
+
 #[tokio::test]
 async fn a_deleted_directory_is_made_again_with_all_that_was_acknowledged() {
     let cluster = Cluster::new(4);
     let nodes = cluster.start().await;
     let (root, owed) = spread(&nodes).await;
     fs::rename(cluster.data_dir(1), cluster.data_dir(9)).unwrap();
-    assert!(nodes[1].custody(root).unwrap_or_default().is_empty());
+    assert_lists_nothing_that_is_gone(&cluster, &nodes[1], root);
     for node in &nodes {
         node.advance_slot(2).await.unwrap();
     }
@@ -87,7 +104,7 @@ async fn a_deleted_directory_is_a_fault_until_a_save_succeeds() {
     let cluster = Cluster::new(4);
     let nodes = cluster.start().await;
     let (root, _) = spread(&nodes).await;
-    let header = nodes[1].header(root).await.unwrap().unwrap();
+    let header = header_of(&nodes[1], root).await.unwrap();
     nodes[1].shutdown().await;
     let store = open(&cluster, 1).unwrap();
     let pieces = store.load(root, &store.indexes(root)).unwrap();

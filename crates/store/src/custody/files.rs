@@ -5,10 +5,13 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
+use swell_codec::Root;
+use swell_protocol::IndexSet;
+
 use super::{Custody, Tail, Writer, segment_name, segment_number};
 use crate::disk::{File, PAGE_BYTES, is_away, is_gone};
 use crate::error::Fault;
-use crate::index::Known;
+use crate::index::{Known, Part};
 use crate::mutex::locked;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -59,6 +62,20 @@ impl Custody {
     pub fn has_changed(&self) -> bool {
         let known = self.index().segments.known();
         known.iter().any(|known| self.change_of(known).is_some())
+    }
+
+    /// The synced chunks of a root, but for those whose segments' names lead to no file, or to another.
+    pub fn in_place(&self, root: Root) -> IndexSet {
+        let mut known = self.index().segments.known();
+        let parts = self.index().get(root).map(|entry| entry.parts.clone()).unwrap_or_default();
+        known.retain(|known| parts.iter().any(|part| part.segment == known.number));
+        // A save may lengthen a file meanwhile, and a compaction may move the chunks.
+        known.retain(|it| self.change_of(&Known { bytes: 0..=u64::MAX, ..*it }).is_some());
+        let in_place = |part: &Part| match known.iter().any(|gone| gone.number == part.segment) {
+            true => IndexSet::EMPTY,
+            false => part.synced(),
+        };
+        self.index().get(root).map(|entry| entry.chunks(in_place)).unwrap_or_default()
     }
 
     fn change_of(&self, known: &Known) -> Option<Change> {

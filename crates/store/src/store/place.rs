@@ -6,6 +6,9 @@
 
 use std::io;
 
+use swell_codec::Root;
+use swell_protocol::IndexSet;
+
 use super::Store;
 use crate::disk::{Disk, FileId, Lock, is_away, is_gone};
 use crate::error::{Fault, OpenError};
@@ -88,10 +91,10 @@ impl Store {
         has_changed
     }
 
-    /// Whether the directory has gone from its path since the last [check](Self::check). It waits for no write.
-    pub fn has_just_gone(&self) -> bool {
-        let lock = self.lock.try_lock().ok().and_then(|lock| Some(lock.as_ref()?.directory));
-        lock.is_some_and(|directory| has_changed(&*self.disk, ".", directory))
+    /// The [synced chunks](Self::indexes) of a root whose files are at their paths, whatever the last
+    /// [check](Self::check) has found. It waits for no write.
+    pub fn indexes_in_place(&self, root: Root) -> IndexSet {
+        self.custody.in_place(root)
     }
 
     /// Whether the directory that is locked, or its guard, is no longer at its path.

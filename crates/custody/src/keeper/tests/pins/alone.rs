@@ -163,7 +163,9 @@ fn a_named_slot_outlasts_a_lost_disk_and_a_drain() {
     net.input(0, Input::Drain(true));
     assert!(net.run_until(30, |net| net.keeper(0).is_safe_to_wipe()));
     net.stop(0);
+    net.run(20);
     walk(&mut net, 89 + 99);
+    net.run(20);
     assert!(net.hold(2..4, root));
 }
 
@@ -189,6 +191,7 @@ fn confirmers_count_from_a_slot_that_only_the_drainer_knows() {
             (1..5).for_each(|node| net.restart(node));
             net.run(20);
             walk(&mut net, slot + 98);
+            net.run(20);
             let holders = (1..5).filter(|&node| net.hold([node], root)).count();
             assert!(holders >= 2, "{slot}, {is_named}, {lacks_quorum}");
             walk(&mut net, 20);
