@@ -4,7 +4,7 @@ that call, so the next set is the first that the new disk gets. The chain then g
 the retained slots, oldest first. All are refused with 409 `epoch_order`, "give a later first slot",
 even the set in force. No client repeats a 409, so the node stays outvoted, and is not ready.
 
-A few seconds later the node takes the very same calls. The sets name no last slot.
+A few seconds later the node takes the very same calls. The roster's set names no last slot.
 
 Promise (docs/embedding.md): to one whose directory is empty, "give every set of the retained slots
 again, oldest first". docs/storage.md: "A set may be given out of order if it outvotes the node, or
