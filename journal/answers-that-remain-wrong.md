@@ -5,7 +5,7 @@ In each case, two histories look the same to the node that answers, and the prom
 | answer | one history | the other | why the node cannot refuse in both |
 |---|---|---|---|
 | *expired* of republished bytes, with no slot named | their proposer is cut off, and has sent them to nobody | it is offline | one offline validator would then end *expired* for all such gets |
-| a denial beside a restored disk | the disk's key signed after the backup, and the other signers are away or under a third | that node was down since then | after a restart of all with one validator offline, nobody could deny a block for a retention |
+| a denial beside a volume's restored snapshot | the disk's key signed after the snapshot, and the other signers are away or under a third | that node was down since then | after a restart of all with one validator offline, nobody could deny a block for a retention |
 
 ## What would narrow them
 

@@ -40,4 +40,18 @@ Each case that remains has a twin: a run in which the node gets the same bytes, 
 | `n_keep13_…`: an old roster replaces the disk's epoch at an upgrade | `a_set_that_an_earlier_release_let_the_roster_overrule_does_not_come_back`, where the roster is the newer |
 | `n_tool5_…`: the first node to restart takes a corrected roster's lanes | `a_node_with_its_disk_goes_by_the_lanes_…`, where it is the last. Peers could tell the two apart, but a running node cannot replace a set |
 
-The first three end if every set must name its last slot. That would refuse every chain that names none today.
+### An old set, in two runs
+
+A set comes only from the node's own chain or roster, and carries no signature. So a node that was not given one can learn of it only from peers' claims. In each pair below, node 0 gets the same calls, disk and packets at the same times.
+
+| | with a later set | with none | what both would lose |
+|---|---|---|---|
+| a certificate | Nine have equal stakes. The chain gives a new set to nodes 6 to 8 only, who are cut off. Nodes 1 to 5 sign node 0's block, and name the old set. The chain refuses the certificate | Nodes 6 to 8 are offline, and the same five sign | `wait=dispersed` must return while over half are up |
+| *expired* | Node 0 is its set's only validator, and is cut off. The others go on under a set without it, and publish bytes that it has deleted | It is the only validator, and there are no others | a chain of one could never say *expired* |
+| readiness | Four of ten lack the set, and are cut off from the six that have it | The six are offline | a node that has caught up stays ready in a partition |
+
+Had nodes 6 to 8 been heard, they would hold a third, which liars may too. To believe them would let liars stop every certificate.
+
+The third pair was run on ten real nodes, without the later set, for 40 s. Node 0 stayed ready. It said "ask again" of a known root's header and of an unknown one's, and made no certificate. So there only readiness is wrong.
+
+All three end if every set must name its last slot. That would refuse every chain that names none today.

@@ -1,4 +1,4 @@
-# W181: a backup brings back the first of two withdrawn epochs (open)
+# W181: a backup brings back the first of two withdrawn epochs
 
 **Found by** the last test of custody.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A new disk copies only the last withdrawal.
 
-**Why it is open.** It was found too late for an attempt.
+**Fix.** A node keeps and passes on every withdrawal that an honest peer names, as in [W169](bug-W169-a-withdrawn-epoch-by-other-routes.md).
 
-**Test.** Its script, which is expected to fail.
+**Tests.** Its script, and `a_withdrawal_names_every_set_and_spares_another_of_its_slot`.
+
+**Cost.** None.

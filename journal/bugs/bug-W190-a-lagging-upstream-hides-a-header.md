@@ -1,4 +1,4 @@
-# W190: a follower denies a certified header while its upstream's chain lags (open)
+# W190: a follower denies a certified header while its upstream's chain lags
 
 **Found by** the fourth test of the record.
 
@@ -6,4 +6,8 @@
 
 **Cause.** `Keeper::dispute_for_followers` leaves out a header of the current or a later slot for `NAMING_TIME`, which is 1 s. The upstream ends its list as if it were complete.
 
-**Test.** `tests/bugs/ledgers/a_follower_denies_a_certified_header_while_its_upstreams_chain_lags.py`, which is expected to fail.
+**Fix.** That of [W178](bug-W178-a-denial-behind-nat-just-after-a-cut.md). The follower has its upstream make a [survey](../surveys.md), which finds the header, and accepts it on its listers' word.
+
+**Tests.** Its script, and `a_follower_denies_nothing_before_its_upstream_has_noticed_a_cut`.
+
+**Cost.** That of W178.

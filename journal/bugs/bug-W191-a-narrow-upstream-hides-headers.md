@@ -1,4 +1,4 @@
-# W191: a follower denies certified blocks while its upstream gets only short packets (open)
+# W191: a follower denies certified blocks while its upstream gets only short packets
 
 **Found by** the fourth test of the record.
 
@@ -6,4 +6,8 @@
 
 **Cause.** `Keeper::end_of_list` has an upstream read the lists of a quorum for its follower only if it is outside the set.
 
-**Test.** `tests/bugs/ledgers/a_follower_denies_certified_blocks_while_its_upstream_gets_only_short_packets.py`, which is expected to fail.
+**Fix.** That of [W178](bug-W178-a-denial-behind-nat-just-after-a-cut.md). The follower has its upstream make a [survey](../surveys.md), which does not end, so the follower says "ask again".
+
+**Tests.** Its script, and `a_follower_denies_nothing_before_its_upstream_has_noticed_a_cut`.
+
+**Cost.** That of W178.

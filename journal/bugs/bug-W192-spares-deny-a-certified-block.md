@@ -1,4 +1,4 @@
-# W192: spares that start before their twins deny a certified block (open)
+# W192: spares that start before their twins deny a certified block
 
 **Found by** the test of the operator's procedures.
 
@@ -6,4 +6,8 @@
 
 **Cause.** `Keeper::is_vouched_for` leaves out only emptied disks. One that stood by counts as remembering, though it has `traces.gap` and a spare's role.
 
-**Test.** `tests/bugs/run W192`.
+**Fix.** A disk that stands by counts as an emptied one until it has recovered, across restarts too. It never takes its network for a new one.
+
+**Tests.** Its script, and `disks_that_have_stood_by_deny_no_block_of_their_twins`.
+
+**Cost.** If spares and offline validators could have certified a block by themselves, the slots before the takeover get "ask again" until those return.

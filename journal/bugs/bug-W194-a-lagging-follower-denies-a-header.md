@@ -1,4 +1,4 @@
-# W194: a follower whose chain lags denies a certified header (open)
+# W194: a follower whose chain lags denies a certified header
 
 **Found by** the fourth test of the record.
 
@@ -6,4 +6,8 @@
 
 **Cause.** By reading: the follower learns the slot of its upstream only from polls, so it does not yet know that it is behind. Its check of the list ends, though that has a header beyond its live slots.
 
-**Test.** `tests/bugs/ledgers/a_follower_whose_chain_lags_denies_a_certified_header.py`, which is expected to fail.
+**Fix.** A follower does not deny a root of which an upstream vouches for a header beyond the live slots.
+
+**Tests.** Its script, and `a_follower_whose_chain_lags_denies_no_header_of_a_later_slot`.
+
+**Cost.** A lying upstream that is a validator can keep a root that has no block at "ask again".

@@ -30,6 +30,8 @@ pub enum Input {
     Asked(Root, Option<Slot>),
     /// A client waits to hear that this slot has no further block.
     Close(Slot),
+    /// The disk is a copy, or has stood by. So it may lack blocks that its key has confirmed.
+    Outdated,
     /// A client waits until this node has read its peers' lists afresh.
     ReadLists,
     /// A client waits until those lists have all that a quorum has now.

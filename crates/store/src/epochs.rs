@@ -23,7 +23,7 @@ const SUFFIXES: [&str; 2] = [".spare.epoch", ".epoch"];
 const MARK_SUFFIX: &str = ".deleted";
 const GIVEN_SUFFIX: &str = ".given";
 const TAKEN_SUFFIX: &str = ".taken";
-const RETAKEN_SUFFIX: &str = ".retaken";
+const WITHDRAWN_SUFFIX: &str = ".withdrawn";
 const MERGED: &str = "sets.merged";
 
 /// Of the sets that have their files, only so many of the latest stay marked as taken.
@@ -50,10 +50,10 @@ pub struct Marks {
     pub deleted: Option<[Slot; 2]>,
     /// Sets begin here that cannot be withdrawn. One whose file has gone is lost.
     pub given: BTreeSet<Slot>,
-    /// Sets were taken that begin here. One that has left no other trace is withdrawn.
-    pub taken: BTreeSet<Slot>,
-    /// The sets that begin here were given after a withdrawal, which is therefore not theirs.
-    pub retaken: BTreeSet<Slot>,
+    /// The sets that were taken, by first slot and fingerprint. One that has left no other trace is withdrawn.
+    pub taken: BTreeSet<(Slot, u64)>,
+    /// The sets that are known to be withdrawn. One that has a file has been given again since.
+    pub withdrawn: BTreeSet<(Slot, u64)>,
     /// Whether the files have been merged with a roster. Earlier releases let that overrule them, so until
     /// then one may be stale.
     pub are_merged: bool,
@@ -65,7 +65,7 @@ impl Marks {
         self.deleted = span(self.deleted.into_iter().chain(other.deleted).flatten());
         self.given.extend(other.given);
         self.taken.extend(other.taken);
-        self.retaken.extend(other.retaken);
+        self.withdrawn.extend(other.withdrawn);
         self.are_merged |= other.are_merged;
     }
 
@@ -129,12 +129,12 @@ impl Epochs {
     pub fn marks(&self) -> io::Result<Marks> {
         let _writing = locked(&self.synced);
         let names = self.disk.list()?;
-        let ending = |suffix| names.iter().filter_map(move |name| slot_before(name, suffix));
+        let sets = |suffix| names.iter().filter_map(move |name| set_before(name, suffix));
         Ok(Marks {
             deleted: span(names.iter().filter_map(|name| marked_by(name)).flatten()),
-            given: ending(GIVEN_SUFFIX).collect(),
-            taken: ending(TAKEN_SUFFIX).collect(),
-            retaken: ending(RETAKEN_SUFFIX).collect(),
+            given: names.iter().filter_map(|name| slot_before(name, GIVEN_SUFFIX)).collect(),
+            taken: sets(TAKEN_SUFFIX).collect(),
+            withdrawn: sets(WITHDRAWN_SUFFIX).collect(),
             are_merged: names.iter().any(|name| name == MERGED),
         })
     }
@@ -144,13 +144,13 @@ impl Epochs {
         let had = self.marks()?;
         let given = marks.given.difference(&had.given);
         let mut names = Vec::from_iter(given.map(|slot| format!("{slot}{GIVEN_SUFFIX}")));
-        names
-            .extend(marks.taken.difference(&had.taken).map(|slot| format!("{slot}{TAKEN_SUFFIX}")));
-        let retaken = marks.retaken.difference(&had.retaken);
-        names.extend(retaken.map(|slot| format!("{slot}{RETAKEN_SUFFIX}")));
+        names.extend(marks.taken.difference(&had.taken).map(|set| mark_of(set, TAKEN_SUFFIX)));
+        let withdrawn = marks.withdrawn.difference(&had.withdrawn);
+        names.extend(withdrawn.map(|set| mark_of(set, WITHDRAWN_SUFFIX)));
         if had.taken.len() > 2 * MAX_TAKEN {
-            for slot in (&had.taken & &self.first_slots()?).iter().rev().skip(MAX_TAKEN) {
-                self.disk.remove(&format!("{slot}{TAKEN_SUFFIX}")).ok();
+            let filed = self.first_slots()?;
+            for set in had.taken.iter().rev().filter(|it| filed.contains(&it.0)).skip(MAX_TAKEN) {
+                self.disk.remove(&mark_of(set, TAKEN_SUFFIX)).ok();
             }
         }
         if let Some([first, last]) = marks.deleted
@@ -217,9 +217,8 @@ impl Epochs {
     /// is durable.
     fn delete(&self, listed: &[String], oldest: Slot) -> io::Result<()> {
         let old = |name: &String| {
-            let marked = [GIVEN_SUFFIX, TAKEN_SUFFIX, RETAKEN_SUFFIX]
-                .iter()
-                .find_map(|it| slot_before(name, it));
+            let set = [TAKEN_SUFFIX, WITHDRAWN_SUFFIX].iter().find_map(|it| set_before(name, it));
+            let marked = slot_before(name, GIVEN_SUFFIX).or(set.map(|it| it.0));
             slot_of(name).or(marked).filter(|&slot| slot < oldest)
         };
         let marked = listed.iter().filter_map(|name| marked_by(name)).flatten();
@@ -307,6 +306,15 @@ pub(crate) fn slot_of(name: &str) -> Option<Slot> {
 
 fn slot_before(name: &str, suffix: &str) -> Option<Slot> {
     name.strip_suffix(suffix)?.parse().ok()
+}
+
+fn mark_of((first_slot, fingerprint): &(Slot, u64), suffix: &str) -> String {
+    format!("{first_slot}.{fingerprint:016x}{suffix}")
+}
+
+fn set_before(name: &str, suffix: &str) -> Option<(Slot, u64)> {
+    let (first_slot, fingerprint) = name.strip_suffix(suffix)?.split_once('.')?;
+    Some((first_slot.parse().ok()?, u64::from_str_radix(fingerprint, 16).ok()?))
 }
 
 fn marked_by(name: &str) -> Option<[Slot; 2]> {

@@ -68,8 +68,8 @@ pub struct Config {
     pub host: Option<(Place, Place)>,
     /// True if a validator set that has begun, even one that has expired, has another validator.
     pub has_had_peers: bool,
-    /// The first slots of the validator sets that this node once took, and that its operator has withdrawn.
-    pub withdrawn_sets: Vec<Slot>,
+    /// The first slot and the fingerprint of each validator set that this disk knows to be withdrawn.
+    pub withdrawn_sets: Vec<(Slot, u64)>,
     /// The keys of a follower's upstreams. Upstream `i` is `PeerId(i)`. A validator has none.
     pub upstreams: Vec<PublicKey>,
     /// Seeds every random choice. Peers should not be able to guess it.

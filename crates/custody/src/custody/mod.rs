@@ -130,6 +130,11 @@ impl Custody {
         self.parts.monitor.epochs_of_peers()
     }
 
+    /// The first slot and the fingerprint of each set that an honest peer has withdrawn.
+    pub fn withdrawals(&self) -> &[(Slot, u64)] {
+        self.parts.monitor.withdrawals()
+    }
+
     /// What this node owes and holds.
     pub fn keeper(&self) -> &Keeper {
         &self.parts.keeper

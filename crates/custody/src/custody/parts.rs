@@ -84,6 +84,7 @@ impl Parts {
             }
             Input::Dispute(slot, since) => self.keeper.on_dispute(cx, slot, since),
             Input::AskProposer(slot, key) => self.ask_proposer(cx, slot, key),
+            Input::Outdated => self.keeper.on_outdated(),
             Input::ReadLists => self.keeper.read_lists(cx),
             Input::Check => self.keeper.check(cx),
             Input::Supply(block, slot) => {
@@ -95,6 +96,7 @@ impl Parts {
                 self.keeper.set_standby(is_standby);
                 if is_standby {
                     self.keeper.note_twin(cx);
+                    self.keeper.on_outdated();
                 }
             }
             Input::Spare(peer, message) => self.keeper.on_spare(cx, peer, *message),

@@ -167,6 +167,10 @@ impl Keeper {
             && (self.repairing.round != Round::Listing || self.handover.skips_round)
     }
 
+    pub(super) fn is_standby(&self) -> bool {
+        self.handover.is_standby
+    }
+
     pub(crate) fn set_standby(&mut self, is_standby: bool) {
         self.handover.is_standby = is_standby;
     }

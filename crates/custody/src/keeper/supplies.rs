@@ -333,11 +333,18 @@ impl Keeper {
         let is_covered = own_slots.map(end).max() >= Some(end(owed_slot));
         let oldest = cx.members.calendar().oldest_for_clients(cx.frontier());
         let is_expired = end(owed_slot) < oldest;
+        // A keeper that was down still counts time for a pin that this node has seen to its end.
+        let was_deleted =
+            is_expired && !Left::of(term).is_stated() && self.ledger.tombstones.get(root).is_some();
         let is_over = is_expired
             && (Left::of(term).time.is_zero()
-                || self.ledger.tombstones.covers(root, end(term.slot)));
+                || self.ledger.tombstones.covers(root, end(term.slot))
+                || (was_deleted && end(term.slot) < cx.view.aged));
         if is_covered || is_over || !pins::is_own(cx.config, record) {
             return true;
+        } else if was_deleted && !cx.view.is_caught_up(cx.members) {
+            // Peers have yet to say which slots have had their time.
+            return false;
         }
         // A keeper may replay an old record. Only a slot that has not had its time shows that this is none.
         let is_retained = term.slot.is_some() && !is_expired;

@@ -178,7 +178,7 @@ impl Monitor {
         Self {
             setup,
             source,
-            unknown_sets: UnknownSets::default(),
+            unknown_sets: UnknownSets::new(config),
             summary: Summary::default(),
             follower_awaits_poll: None,
         }
@@ -205,6 +205,10 @@ impl Monitor {
             Source::Peers(peers) => peers.setups().filter_map(current).collect(),
             Source::Upstreams(upstreams) => upstreams.setups().filter_map(current).collect(),
         }
+    }
+
+    pub fn withdrawals(&self) -> &[(Slot, u64)] {
+        self.unknown_sets.withdrawals()
     }
 
     /// When every proposer of a slot had answered that it was too late to sign for it.

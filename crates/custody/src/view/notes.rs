@@ -18,8 +18,8 @@ pub fn first_owed(cx: &Env) -> Slot {
     cx.members.oldest_slot().min(cx.view.aged)
 }
 
-/// This node's notes, which replace the `earlier` ones. It passes on the withdrawal that it has `learnt` from peers.
-pub fn of(cx: &Env, earlier: &SetNotes, learnt: Option<Slot>) -> SetNotes {
+/// This node's notes, which replace the `earlier` ones. It holds none of the `withdrawn` sets.
+pub fn of(cx: &Env, earlier: &SetNotes, withdrawn: &BTreeSet<(Slot, u64)>) -> SetNotes {
     let members = cx.members;
     let held = members.expired_since(0).iter().chain(members.epochs());
     let (mut later, mut end, mut with_leavers) = (IndexSet::EMPTY, Slot::MAX, Vec::new());
@@ -38,12 +38,10 @@ pub fn of(cx: &Env, earlier: &SetNotes, learnt: Option<Slot>) -> SetNotes {
     with_leavers.reverse();
     // Whoever lacks some is likeliest to lack the oldest.
     with_leavers.truncate(MAX_NOTED_SETS);
-    let withdrawn = BTreeSet::from_iter(cx.config.withdrawn_sets.iter().copied().chain(learnt));
-    let withdrawn = withdrawn.iter().rev().filter(|&&it| !members.has_epoch(it));
     SetNotes {
         unheld_before: members.first_with_room(),
         with_leavers: List(with_leavers),
-        withdrawn: List(withdrawn.copied().take(MAX_NOTED_SETS).collect()),
+        withdrawn: List(withdrawn.iter().rev().copied().take(MAX_NOTED_SETS).collect()),
     }
 }
 

@@ -11,7 +11,7 @@ use swell_types::quorum::{self, Weight};
 use swell_types::seam::{Report, Standing};
 use swell_types::wire::lookup::{Lookup, PAST_SETS_PER_MESSAGE, SetNotes, Setup};
 use swell_types::wire::{Control, List};
-use swell_types::{IndexSet, MAX_EXPIRED_SETS, Membership, PeerId, Slot};
+use swell_types::{Config, IndexSet, MAX_EXPIRED_SETS, Membership, PeerId, Slot};
 
 use super::{notes, setup};
 use crate::cx::Cx;
@@ -45,6 +45,10 @@ pub struct UnknownSets {
     noted_at: Option<(usize, Option<Slot>, Slot)>,
     first_owed_set: Slot,
     found: Standing,
+    /// The sets that so many peers have withdrawn that one of them is honest, by first slot and fingerprint.
+    withdrawals: Vec<(Slot, u64)>,
+    /// The withdrawn sets that this node knows of, and has not been given again.
+    withdrawn: BTreeSet<(Slot, u64)>,
 }
 
 /// True if a set that begins here is missing, and may have a retained or future slot.
@@ -85,6 +89,14 @@ fn tell(cx: &mut Cx, peer: PeerId, first_slots: &[Slot]) {
 }
 
 impl UnknownSets {
+    pub fn new(config: &Config) -> Self {
+        Self { withdrawn: config.withdrawn_sets.iter().copied().collect(), ..Self::default() }
+    }
+
+    pub fn withdrawals(&self) -> &[(Slot, u64)] {
+        &self.withdrawals
+    }
+
     /// What follows for this node's past sets.
     pub fn standing(&self) -> Standing {
         self.found
@@ -150,7 +162,12 @@ impl UnknownSets {
         if was.is_some_and(|it| (it.0, it.1) == (count, oldest)) && !has_ended {
             return;
         }
-        let notes = notes::of(cx, &self.notes, self.found.withdrawn_elsewhere);
+        self.withdrawn.retain(|&(slot, print)| {
+            members
+                .epoch_of(slot)
+                .is_none_or(|it| (it.first_slot(), it.fingerprint()) != (slot, print))
+        });
+        let notes = notes::of(cx, &self.notes, &self.withdrawn);
         for link in cx.links.all.iter().filter(|_| notes != self.notes) {
             cx.send(link.peer, Lookup::SetNotes { notes: notes.clone() });
         }
@@ -244,10 +261,11 @@ impl UnknownSets {
             self.least(shared, |peers| self.include_honest(cx, peers) || back_own_stake(cx, peers));
         self.found.lacked_leavers = notes::lacked_leavers(cx, &self.notes)
             .or(self.honest_min(cx, |word| notes::lacked_leavers(cx, &word.notes)));
-        self.found.withdrawn_set = self.withdrawn_set(cx, true);
-        let learnt = self.withdrawn_set(cx, false);
-        if learnt.is_some() && learnt != self.found.withdrawn_elsewhere {
-            (self.found.withdrawn_elsewhere, self.noted_at) = (learnt, None);
+        let withdrawals = self.find_withdrawals(cx);
+        if withdrawals != self.withdrawals {
+            // The word of a withdrawal must outlast the disks that have seen it.
+            self.withdrawn.extend(&withdrawals);
+            (self.withdrawals, self.noted_at) = (withdrawals, None);
             self.take_notes(cx);
         }
         let unheld = |word: &Word| Some(Reverse(word.notes.unheld_before));
@@ -256,14 +274,11 @@ impl UnknownSets {
             self.honest_min(cx, |word| word.lacked.range(current..).next().copied());
     }
 
-    /// The last set that so many peers have withdrawn that one of them is honest, of those that are held or are not.
-    fn withdrawn_set(&self, cx: &Cx, is_held: bool) -> Option<Slot> {
-        let mut named = BTreeMap::<Slot, IndexSet>::new();
+    fn find_withdrawals(&self, cx: &Cx) -> Vec<(Slot, u64)> {
+        let mut named = BTreeMap::<_, IndexSet>::new();
         for (peer, word) in &self.words {
-            for &slot in
-                word.notes.withdrawn.0.iter().filter(|&&it| cx.members.has_epoch(it) == is_held)
-            {
-                named.entry(slot).or_default().insert(peer.0);
+            for &set in &word.notes.withdrawn.0 {
+                named.entry(set).or_default().insert(peer.0);
             }
         }
         // The stakes of the set in question may be the very mistake, so those before it count.
@@ -276,7 +291,7 @@ impl UnknownSets {
                     || cx.quorum.is_sample_carried(|it| peers.contains(it.0))
             }
         };
-        named.into_iter().rfind(|(slot, peers)| are_enough(*slot, peers)).map(|it| it.0)
+        named.into_iter().filter(|(set, peers)| are_enough(set.0, peers)).map(|it| it.0).collect()
     }
 
     /// The first and the last of those among each peer's `sets` that an honest peer must have named.

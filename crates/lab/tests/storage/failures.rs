@@ -233,8 +233,8 @@ impl Promises {
             let marks = swell_store::Marks {
                 deleted: Some([1, 2]),
                 given: [2].into(),
-                taken: [3].into(),
-                retaken: [3].into(),
+                taken: [(3, 7)].into(),
+                withdrawn: [(3, 8)].into(),
                 are_merged: true,
             };
             store.epochs().mark(&marks).ok();

@@ -5,6 +5,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use swell_protocol::custody::{self, DiskNews};
+use swell_protocol::signing::GrantNews;
+use swell_protocol::wire::grants::Role;
 use swell_protocol::{Calendar, Config, Epoch, Input, Slot, Swarm, Tuning};
 use swell_store::{Disk, OpenError, Options, Store};
 use tokio::sync::watch;
@@ -57,7 +59,10 @@ impl Builder {
             .map(|genesis| Timetable::new(clock.clone(), genesis, config.slot_duration));
         let now = clock.now();
         store.tick(now.time);
-        let restored = store.take_news();
+        let mut restored = store.take_news();
+        if config.upstreams.is_empty() && is_outdated(&restored, &config) {
+            restored.push(Input::Custody(custody::Input::Outdated));
+        }
         let held = signed_slots(&restored);
         let known = timetable.as_ref().map(Timetable::slot).or(self.slot);
         let slot = known.unwrap_or_else(|| guess_slot(calendar, given_slot, store.told(), &held));
@@ -74,13 +79,13 @@ impl Builder {
         let mut sets = Sets::new(terms, &self.sets, self.source);
         let needed = held.into_iter();
         let in_use = sets.open(&store, self.sets, slot, needed);
-        config.withdrawn_sets = sets.withdrawn();
         self.following.check_addresses(&in_use);
         let kind = if config.upstreams.is_empty() { Kind::Validator } else { Kind::Follower };
         let mut transport = Transport::new(&config.chain, &config.key, kind, socket);
         transport.helpers.set_cores(cores());
         transport.seats = self.following.seats();
         let mut addresses = list_epochs(in_use, slot, calendar, mailer.clone());
+        config.withdrawn_sets = sets.withdrawn(&addresses);
         addresses.upstreams = self.following.upstreams;
         addresses.brief(&mut transport);
         let epochs = addresses.epochs();
@@ -160,6 +165,15 @@ fn signed_slots(news: &[Input]) -> BTreeSet<Slot> {
         _ => &[],
     });
     claims.filter_map(|(claim, _)| claim.header()).map(|header| header.slot).collect()
+}
+
+/// True if the directory is a copy, or has left the key to a twin.
+fn is_outdated(news: &[Input], config: &Config) -> bool {
+    news.iter().any(|input| {
+        let Input::Grants(GrantNews::Read(Some(file))) = input else { return false };
+        let role = file.annex.0.as_ref().map(|annex| annex.role);
+        file.origin != config.origin || matches!(role, Some(Role::Spare | Role::Retired))
+    })
 }
 
 /// The slot in which to start until the chain tells one: that of the newest block on the disk.

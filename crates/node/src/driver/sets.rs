@@ -13,7 +13,7 @@ mod calls;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use swell_protocol::{Calendar, PublicKey, Slot};
+use swell_protocol::{Calendar, Epoch, PublicKey, Slot};
 use swell_store::{Kept, Marks, Store};
 
 use super::AddressBook;
@@ -89,6 +89,8 @@ pub struct Sets {
     built: Vec<Slot>,
     /// Those of the roster file's.
     filed: BTreeSet<Slot>,
+    /// Those that this process has been given, and that do not rest on its disk alone.
+    confirmed: BTreeSet<Slot>,
     /// Those that the disk is not known to have. One that is absent is written as a gap.
     unsaved: BTreeMap<Slot, Option<Arc<ValidatorSet>>>,
     /// Why they could not be written.
@@ -108,6 +110,7 @@ impl Sets {
             terms,
             sequence: built.iter().map(|&slot| (slot, State::Unread(String::new()))).collect(),
             filed: built.iter().copied().filter(|_| source == Source::Roster).collect(),
+            confirmed: built.iter().copied().collect(),
             built,
             unsaved: own.iter().map(|set| (set.first_slot, Some(set.clone().into()))).collect(),
             refusal: None,
@@ -156,7 +159,7 @@ impl Sets {
         needed.into_iter().for_each(|slot| _ = load(slot));
         // The directory may have been copied a moment ago, so those that are about to be used are synced.
         let used = near.iter().filter_map(|slot| sets.get(slot)).map(|set| Arc::new(set.clone()));
-        if let Ok(save) = self.save(used, 0) {
+        if let Ok(save) = self.save(used, &[]) {
             self.on_saved(&save, &save.write(store));
         }
         let others = sets.keys().filter(|slot| self.built.binary_search(slot).is_err()).count();
@@ -166,9 +169,23 @@ impl Sets {
         sets.into_values().collect()
     }
 
-    /// The sets that were once taken, and that neither the builder nor the disk has any more.
-    pub fn withdrawn(&self) -> Vec<Slot> {
-        self.marks.taken.iter().copied().filter(|it| !self.sequence.contains_key(it)).collect()
+    /// The withdrawn sets that this node does not have again.
+    pub fn withdrawn(&self, book: &AddressBook) -> Vec<(Slot, u64)> {
+        self.marks.withdrawn.iter().copied().filter(|&it| self.has_other(book, it)).collect()
+    }
+
+    /// True if the sequence has no set at this one's first slot, or is known to have another.
+    fn has_other(&self, book: &AddressBook, (first_slot, print): (Slot, u64)) -> bool {
+        !self.sequence.contains_key(&first_slot)
+            || print_at(book, first_slot).is_some_and(|own| own != print)
+    }
+
+    /// True if this withdrawn set is in use, and only a disk from before its withdrawal has brought it back.
+    fn is_brought_back(&self, book: &AddressBook, set @ (first_slot, print): (Slot, u64)) -> bool {
+        print_at(book, first_slot) == Some(print)
+            && first_slot > self.built[0]
+            && !self.confirmed.contains(&first_slot)
+            && !self.marks.withdrawn.contains(&set)
     }
 
     /// True for a set that an earlier roster file gave, and the present one leaves out. Either the old file
@@ -186,11 +203,10 @@ impl Sets {
         self.marks.add(Marks { deleted, ..Marks::default() });
         for slot in listing.first_slots.into_iter().chain(listing.marks.given.clone()) {
             self.sequence.entry(slot).or_insert(State::Sound);
-            listing.marks.taken.remove(&slot);
+            listing.marks.taken.retain(|it| it.0 != slot);
         }
-        // Only the marks of withdrawn sets stay in memory.
+        listing.marks.withdrawn.append(&mut listing.marks.taken);
         self.marks.add(listing.marks);
-        self.marks.retaken.extend(self.built.iter().filter(|it| self.marks.taken.contains(it)));
         self.unlisted = listing.trouble;
     }
 
@@ -296,7 +312,7 @@ impl Sets {
     fn on_given(&mut self, set: Arc<ValidatorSet>, source: Source) {
         // The operator may withdraw a set of the roster's, by deleting its file too.
         let slot = set.first_slot;
-        self.marks.retaken.extend(self.marks.taken.take(&slot));
+        self.confirmed.insert(slot);
         if source == Source::Roster {
             self.filed.insert(slot);
         } else if !self.filed.contains(&slot) {
@@ -314,14 +330,15 @@ impl Sets {
             .for_each(|it| *it = None);
     }
 
-    /// What must be written for the disk to have the sets that are `used`, and all that were given. The
-    /// oldest set in memory begins at `oldest`.
+    /// What must be written for the disk to have the sets that are `used`, and all that were given.
+    /// Memory has these `epochs`.
     fn save(
         &self,
         used: impl IntoIterator<Item = Arc<ValidatorSet>>,
-        oldest: Slot,
+        epochs: &[Arc<Epoch>],
     ) -> Result<Save, Error> {
         self.check_listed()?;
+        let oldest = epochs.first().map_or(0, |epoch| epoch.first_slot());
         let mut sets = self.unsaved.clone();
         sets.extend(used.into_iter().map(|set| (set.first_slot, Some(set))));
         sets.retain(|slot, _| self.sequence.get(slot) == Some(&State::Sound));
@@ -329,7 +346,8 @@ impl Sets {
             self.sequence.keys().nth_back(MAX_KEPT - 1).map_or(0, |&it| it.min(oldest));
         let unsaved = self.unsaved.keys().copied().filter(|it| sets.contains_key(it)).collect();
         let merges = !self.marks.are_merged && self.unchecked().next().is_none();
-        let later = sets.keys().rev().copied().filter(|&it| it > self.built[0]);
+        let named = epochs.iter().rev().map(|epoch| (epoch.first_slot(), epoch.fingerprint()));
+        let later = named.filter(|it| it.0 > self.built[0] && sets.contains_key(&it.0));
         let mut marks = self.marks.clone();
         marks.taken.extend(later.take(AHEAD));
         let doomed = self.sequence.iter().filter(|it| *it.1 == State::Withdrawn { has_file: true });
@@ -354,8 +372,9 @@ impl Sets {
             }
             for (slot, _) in self.sequence.extract_if(..save.first_kept, |_, _| true) {
                 self.marks.given.remove(&slot);
-                self.marks.taken.retain(|&it| it > slot);
-                self.marks.retaken.remove(&slot);
+                self.confirmed.remove(&slot);
+                self.marks.taken.retain(|it| it.0 > slot);
+                self.marks.withdrawn.retain(|it| it.0 > slot);
                 self.marks.add(Marks { deleted: Some([slot; 2]), ..Marks::default() });
             }
         }
@@ -488,6 +507,12 @@ impl Sets {
         let of_sets = unlisted.or_else(|| self.unexpired(now).find_map(of_set));
         of_sets.or_else(deleted).or_else(ended).or_else(unsaved)
     }
+}
+
+/// The fingerprint of the set in memory that begins at this slot.
+fn print_at(book: &AddressBook, first_slot: Slot) -> Option<u64> {
+    let at = book.epochs().binary_search_by_key(&first_slot, |epoch| epoch.first_slot()).ok()?;
+    Some(book.epochs()[at].fingerprint())
 }
 
 /// The seats of a set, with its listed turns counted as such.

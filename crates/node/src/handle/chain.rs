@@ -42,6 +42,9 @@ impl Node {
             true => set,
             false => self.check_new_set(&permit, set).await?,
         };
+        if source == Source::Chain && !is_in_use && !has_only_file {
+            self.await_peers_word(move |driver| driver.check_order(slot).is_ok()).await?;
+        }
         let found = match has_only_file {
             true => {
                 Some(self.on_disk(&permit, move |store| sets::read(store.epochs(), slot)).await?)
@@ -72,14 +75,26 @@ impl Node {
         };
         let (entries, set) = run_blocking(permit, check).await?;
         let Err((fault, fingerprint)) = entries? else { return Ok(set) };
-        let (slot, deadline) = (set.first_slot, Instant::now() + PEERS_WORD.0);
-        while !self.ask(move |driver| driver.has_missed_set(slot, fingerprint)).await? {
+        let slot = set.first_slot;
+        match self.await_peers_word(move |driver| driver.has_missed_set(slot, fingerprint)).await? {
+            true => Ok(set),
+            false => Err(fault.into()),
+        }
+    }
+
+    /// Says whether a test passes, which depends on what peers have said. A node that is not ready gives them some time.
+    async fn await_peers_word(
+        &self,
+        test: impl Fn(&mut Driver) -> bool + Copy + Send + 'static,
+    ) -> Result<bool, Error> {
+        let deadline = Instant::now() + PEERS_WORD.0;
+        while !self.ask(test).await? {
             if self.is_ready().await? || Instant::now() >= deadline {
-                return Err(fault.into());
+                return Ok(false);
             }
             sleep(PEERS_WORD.1).await;
         }
-        Ok(set)
+        Ok(true)
     }
 
     /// Replaces the keys that may [follow](crate::Builder::followers) this node, and the number of

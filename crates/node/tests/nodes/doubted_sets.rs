@@ -255,3 +255,23 @@ async fn a_new_disk_does_not_stretch_its_first_set_over_expired_ones() {
     let verdict = nodes[3].verify_certificate(certificate).await;
     assert!(matches!(verdict, Err(Error::NoValidatorSet(10))), "{verdict:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_disk_that_gets_the_next_set_first_takes_the_one_in_force() {
+    let cluster = Cluster::new(4);
+    let (nodes, in_force) = (cluster.start().await, led_by(&cluster, 10, 1));
+    give(&nodes, &in_force).await;
+    advance(&nodes, 10).await;
+    for node in nodes {
+        node.shutdown().await;
+    }
+    std::fs::remove_dir_all(cluster.data_dir(0)).unwrap();
+    let node = cluster.builder(0).start().unwrap();
+    node.set_validators(led_by(&cluster, 20, 2)).await.unwrap();
+    let peers_return = async {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        Vec::from_iter((1..4).map(|index| cluster.builder(index).slot(10).start().unwrap()))
+    };
+    let (answer, _peers) = tokio::join!(node.set_validators(in_force), peers_return);
+    answer.unwrap();
+}

@@ -391,14 +391,16 @@ async fn withdraw_beside_node_0(cluster: &Cluster) -> (Vec<Node>, ValidatorSet) 
 async fn replace_disk(cluster: &Cluster, at: usize) -> Node {
     std::fs::remove_dir_all(cluster.data_dir(at)).unwrap();
     let node = cluster.builder(at).slot(9).start().unwrap();
-    eventually(async || cluster.data_dir(at).join("10.taken").exists()).await;
+    let is_marked = async || {
+        let mut files = std::fs::read_dir(cluster.data_dir(at)).unwrap().flatten();
+        files.any(|it| it.path().extension().is_some_and(|it| it == "withdrawn"))
+    };
+    eventually(is_marked).await;
     node
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "another's turn")]
-async fn known_issue_w169_an_old_disk_loses_a_chains_withdrawn_set_though_its_peers_have_new_disks()
-{
+async fn an_old_disk_loses_a_chains_withdrawn_set_though_its_peers_have_new_disks() {
     let cluster = Cluster::new(4);
     let (mut peers, _) = withdraw_beside_node_0(&cluster).await;
     for at in [2, 3] {
@@ -424,4 +426,38 @@ async fn a_set_that_is_given_after_a_withdrawal_outlasts_a_restart() {
     node.ready().await.unwrap();
     tokio::time::sleep(std::time::Duration::from_secs(2)).await;
     assert!(cluster.data_dir(0).join("10.epoch").exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_withdrawal_names_every_set_and_spares_another_of_its_slot() {
+    let cluster = Cluster::new(4);
+    let set = |first_slot, proposer| {
+        Cluster::set(first_slot, &cluster.validators)
+            .taking(swell_node::Turns::Listed(vec![proposer]))
+    };
+    for (at, node) in cluster.start().await.into_iter().enumerate() {
+        for set in [set(10, usize::from(at > 0)), set(20, 2), set(30, 3)] {
+            node.set_validators(set).await.unwrap();
+        }
+        node.shutdown().await;
+    }
+    let withdraw = |at| {
+        for (slot, ending) in [10, 20, 30].into_iter().flat_map(|it| [(it, "epoch"), (it, "given")])
+        {
+            std::fs::remove_file(cluster.data_dir(at).join(format!("{slot}.{ending}"))).unwrap();
+        }
+        cluster.builder(at).slot(9).start().unwrap()
+    };
+    let mut peers = Vec::from_iter((1..4).map(withdraw));
+    ready(&peers).await;
+    for at in [2, 3] {
+        peers[at - 1].shutdown().await;
+        peers[at - 1] = replace_disk(&cluster, at).await;
+    }
+    let node = cluster.builder(0).slot(9).start().unwrap();
+    let has_file = |slot| cluster.data_dir(0).join(format!("{slot}.epoch")).exists();
+    eventually(async || !has_file(20) && !has_file(30)).await;
+    node.shutdown().await;
+    let node = cluster.builder(0).slot(9).start().unwrap();
+    assert_eq!(known(&node).await, [0, 10]);
 }

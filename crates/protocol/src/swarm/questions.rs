@@ -247,6 +247,11 @@ impl Swarm {
         self.custody.epochs_of_peers()
     }
 
+    /// The first slot and the fingerprint of each set that an honest peer has withdrawn.
+    pub fn withdrawals(&self) -> &[(Slot, u64)] {
+        self.custody.withdrawals()
+    }
+
     /// True if another process runs with this key, and this one has yielded to it.
     pub fn is_standby(&self) -> bool {
         self.signer.is_standby(self.now)

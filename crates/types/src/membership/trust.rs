@@ -70,16 +70,6 @@ impl Membership {
         self.standing.lacked_leavers
     }
 
-    /// The first slot of a set that this node has, and that honest peers have withdrawn.
-    pub fn withdrawn_set(&self) -> Option<Slot> {
-        self.standing.withdrawn_set
-    }
-
-    /// The first slot of the last set that honest peers have withdrawn, and that this node does not have.
-    pub fn withdrawn_elsewhere(&self) -> Option<Slot> {
-        self.standing.withdrawn_elsewhere
-    }
-
     fn may_be_in(&self, [first, last]: [Slot; 2], slot: Slot) -> bool {
         first <= slot && self.epoch_of(slot).is_none_or(|own| own.first_slot() < last)
     }

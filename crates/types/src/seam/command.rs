@@ -111,10 +111,6 @@ pub struct Standing {
     pub lacked_leavers: Option<Slot>,
     /// An honest validator has no room for the sets before this slot, so it cannot name those that this node lacks.
     pub unnamed_before: Slot,
-    /// The first slot of a set that this node has, and that an honest validator's operator has withdrawn.
-    pub withdrawn_set: Option<Slot>,
-    /// That of the last such set which this node does not have.
-    pub withdrawn_elsewhere: Option<Slot>,
     /// From this slot on, this node has all the past sets that an honest validator has named.
     pub shared_from: Option<Slot>,
     /// True while the peers that would know of another set are within reach, and have named this node's.

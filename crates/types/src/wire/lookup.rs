@@ -53,8 +53,8 @@ wire_struct! {
         pub unheld_before: Slot,
         /// Where the sets begin and end that have no retained slot, may still owe blocks, and have a validator who is in no later set.
         pub with_leavers: List<(Slot, Slot), MAX_NOTED_SETS>,
-        /// The first slots of the latest sets that its operator has withdrawn.
-        pub withdrawn: List<Slot, MAX_NOTED_SETS>,
+        /// The first slot and the fingerprint of the latest sets that operators have withdrawn.
+        pub withdrawn: List<(Slot, u64), MAX_NOTED_SETS>,
     }
 }
 

@@ -254,7 +254,7 @@ wire_enum! {
         24 => Member { slot: Slot },
         /// The sender cannot reach a quorum, and asks the receiver to read one's lists afresh.
         30 => AskSurvey { nonce: u64 },
-        /// The answer, once it has. A validator is also given the latest headers for which its list lacks chunks.
+        /// The answer, once it has. It has some recent headers that the sender has heard of, and does not list yet.
         31 => Surveyed { nonce: u64, headers: List<Header, HEADERS_PER_RELAYED_PAGE> },
     }
 }

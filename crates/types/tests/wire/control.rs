@@ -54,7 +54,7 @@ fn lookups(header: Header, receipt: &Receipt) -> Vec<(&'static str, Control)> {
                 notes: SetNotes {
                     unheld_before: 5,
                     with_leavers: List(vec![(10, 300)]),
-                    withdrawn: List(vec![400]),
+                    withdrawn: List(vec![(400, 77)]),
                 },
             },
         ),

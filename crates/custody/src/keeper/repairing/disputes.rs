@@ -79,11 +79,14 @@ impl Keeper {
         };
         let is_too_large = is_too_large(cx, candidate);
         let (entry, retention) = (self.ledger.get(block.root), &self.ledger.retention);
-        (is_too_large || block.slot <= *members.live_slots().end())
+        let is_early = block.slot > *members.live_slots().end();
+        // A follower hears only from its polls that it is behind.
+        let may_be_behind = is_early && cx.is_follower() && !candidate.vouchers.is_empty();
+        (is_too_large || !is_early || may_be_behind)
             && members.schedule_of(block.slot).is_some()
             && members
                 .has_slot(block.slot, &block.proposer)
-                .is_none_or(|has| has && (is_too_large || is_outrun()))
+                .is_none_or(|has| has && (is_too_large || may_be_behind || is_outrun()))
             && (retention.is_owed(cx.now, Some(block.slot), candidate.owed_until)
                 || entry
                     .is_some_and(|it| it.leases_of(block).any(|it| it.is_owed(cx.now, retention))))

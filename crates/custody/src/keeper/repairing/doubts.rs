@@ -74,6 +74,8 @@ pub struct Doubts {
     set_ended_in: Slot,
     /// The slot in which this disk has begun empty. It is the last of all until the node has caught up.
     emptied_in: Option<Slot>,
+    /// True if the disk only counts as emptied, since it is a copy or has stood by. Its network is not new.
+    is_outdated: bool,
     /// True once the node has had no doubt, and every block.
     has_recovered: bool,
     /// The last [`DiskJob::Emptied`].
@@ -214,7 +216,9 @@ impl Keeper {
         let own = self.repairing.knowledge.doubts.emptied_in();
         let older =
             lists.since(doubt.since).filter(|it| it.1.emptied_in.is_none() && !is_sure(it.1));
-        let has_past = own.is_none() || Weight::of(set, older.map(|it| it.0)).includes_honest();
+        let has_past = own.is_none()
+            || self.repairing.knowledge.doubts.is_outdated
+            || Weight::of(set, older.map(|it| it.0)).includes_honest();
         let mut claims = self.ledger.in_slots(set.first_slot()..Slot::MAX);
         let first_block = claims.find_map(|(_, lease)| Some(lease.claim.signed()?.slot));
         let has_forgotten = |emptied_in: Slot| {
@@ -368,23 +372,35 @@ impl Keeper {
     pub(in crate::keeper) fn on_emptied_earlier(&mut self, slot: Slot) {
         let doubts = &mut self.repairing.knowledge.doubts;
         (doubts.emptied_in, doubts.noted, doubts.has_recovered) = (Some(slot), Some(slot), false);
+        doubts.is_outdated |= slot == Slot::MAX;
+    }
+
+    /// Another disk may have signed with this key until now, so this one counts for no more than an emptied one.
+    pub(crate) fn on_outdated(&mut self) {
+        let doubts = &mut self.repairing.knowledge.doubts;
+        (doubts.emptied_in, doubts.is_outdated, doubts.has_recovered) =
+            (Some(Slot::MAX), true, false);
     }
 
     pub(super) fn tick_doubts(&mut self, cx: &mut Cx) {
-        let is_in_step = cx.view.is_caught_up(cx.members) && !is_slot_guessed(cx);
+        let is_in_step =
+            cx.view.is_caught_up(cx.members) && !is_slot_guessed(cx) && !self.is_standby();
         let hears_blocks = self.is_in_touch(cx)
             && !cx.view.is_ahead
             && (cx.is_follower() || !cx.members.is_outside());
         let is_unwatched = self.unwatched(cx).is_some();
         let emptied_in = self.repairing.knowledge.doubts.emptied_in();
         let has_blocks = !self.may_lack_blocks()
+            && !self.is_standby()
             && !emptied_in.is_some_and(|slot| self.lacks_header_before(cx, slot));
         let doubts = &mut self.repairing.knowledge.doubts;
         if is_in_step && doubts.emptied_in == Some(Slot::MAX) {
             doubts.emptied_in = Some(cx.frontier().max(cx.view.reached));
         }
         doubts.has_recovered |= has_blocks && doubts.iter().next().is_none();
-        let emptied_in = doubts.emptied_in();
+        // A note with no slot tells the next process that this disk is outdated, or has never caught up.
+        let emptied_in =
+            doubts.emptied_in().map(|it| if doubts.is_outdated { Slot::MAX } else { it });
         if std::mem::replace(&mut doubts.noted, emptied_in) != emptied_in {
             cx.disk(DiskJob::Emptied(emptied_in));
         }

@@ -17,6 +17,7 @@ use super::{LIST_PATIENCE, Repairing};
 use crate::cx::{Cx, Env};
 use crate::keeper::Keeper;
 use crate::links;
+use crate::repair::Fate;
 
 /// The first choice has this long: a follower's best upstream, or a validator's own links if they are a quorum.
 /// Then every link is asked, and again this often.
@@ -131,8 +132,12 @@ impl Keeper {
         for (peer, Question { nonce, .. }) in due {
             let is_unlisted =
                 |it: &Header| !links::is_follower(peer) && self.servable(it.id().root).is_empty();
-            let mut headers = Vec::from_iter(self.jobs.expected().filter(is_unlisted));
-            headers.sort_by_key(|header| std::cmp::Reverse(header.slot));
+            // This node's chain may lag behind the asker's.
+            let untaken = self.candidates.with(Fate::InDoubt).filter(|it| !it.vouchers.is_empty());
+            let untaken = untaken.map(|it| *it.header).filter(|it| it.slot >= cx.members.slot());
+            let mut headers =
+                Vec::from_iter(self.jobs.expected().filter(is_unlisted).chain(untaken));
+            headers.sort_by_key(|header| header.slot.abs_diff(cx.members.slot()));
             headers.truncate(HEADERS_PER_RELAYED_PAGE);
             cx.answer(peer, Repair::Surveyed { nonce, headers: List(headers) });
         }

@@ -16,14 +16,13 @@ impl Driver {
     pub fn lacks_set(&self, slot: Slot) -> bool {
         self.sets.lacks(&self.addresses, slot, self.swarm().slot())
             || self.swarm().live().members().is_in_unknown_set(slot)
-            || self.withdrawn_set().is_some_and(|it| self.sets.begun_by(slot) == Some(it))
+            || self.withdrawn_sets().any(|it| self.sets.begun_by(slot) == Some(it.0))
     }
 
-    /// A set that peers have withdrawn, and that only this node's disk has brought back.
-    fn withdrawn_set(&self) -> Option<Slot> {
-        let (named, sets) = (self.swarm().live().members().withdrawn_set(), &self.sets);
-        // A withdrawal names only a slot, so a set that the chain gave here may be the right one.
-        named.filter(|it| sets.is_left_out(*it) && !sets.marks.retaken.contains(it))
+    /// The sets that peers have withdrawn, and that only this node's disk has brought back.
+    fn withdrawn_sets(&self) -> impl Iterator<Item = (Slot, u64)> {
+        let named = self.swarm().withdrawals().iter().copied();
+        named.filter(|&set| self.sets.is_brought_back(&self.addresses, set))
     }
 
     /// True if a withdrawn set has left the disk, so that a restart is rid of it. There is no answer while
@@ -31,8 +30,9 @@ impl Driver {
     pub fn has_dropped_set(&self) -> Option<bool> {
         let (sets, dropped) = (&self.sets, State::Withdrawn { has_file: false });
         let has_dropped = sets.sequence.values().any(|it| *it == dropped);
-        let is_open = sets.unexpired(self.swarm().slot()).any(|it| sets.is_left_out(it.0))
-            && (self.withdrawn_set().is_some() || !self.swarm().is_ready());
+        let is_open = self.withdrawn_sets().next().is_some()
+            || (sets.unexpired(self.swarm().slot()).any(|it| sets.is_left_out(it.0))
+                && !self.swarm().is_ready());
         (has_dropped || !is_open).then_some(has_dropped)
     }
 
@@ -179,14 +179,8 @@ impl Driver {
                 self.addresses.check_keys(&set)?;
             }
             None => {
-                let may_be_left_out = source == Source::Roster
-                    || self.sets.ended_before(&self.addresses, slot).is_some()
-                    || self.has_gap_from(slot)
-                    || self.missed_sets().is_some_and(|[_, last]| slot <= last)
-                    || self.is_named_as_lacked(slot)
-                    || self.was_over_at_start(slot);
-                if !may_be_left_out {
-                    self.sets.check_order(slot)?;
+                if source == Source::Chain {
+                    self.check_order(slot)?;
                 }
                 self.sets.check_overlap(&self.addresses, &set)?;
                 let told = self.store().told().filter(|_| self.is_slot_a_guess()).unwrap_or(0);
@@ -201,6 +195,16 @@ impl Driver {
             self.use_epoch(epoch);
         }
         Ok(Save { is_awaited: true, ..self.save_of_sets()? })
+    }
+
+    /// Refuses a chain's new set that precedes another of its sets, unless this node may have been left without it.
+    pub fn check_order(&self, slot: Slot) -> Result<(), Error> {
+        let may_be_left_out = self.sets.ended_before(&self.addresses, slot).is_some()
+            || self.has_gap_from(slot)
+            || self.missed_sets().is_some_and(|[_, last]| slot <= last)
+            || self.is_named_as_lacked(slot)
+            || self.was_over_at_start(slot);
+        if may_be_left_out { Ok(()) } else { self.sets.check_order(slot) }
     }
 
     /// Whether it is outvoted by a set that it was never given, and that begins at this slot or later. A
@@ -218,7 +222,7 @@ impl Driver {
     }
 
     fn save_of_sets(&self) -> Result<Save, Error> {
-        self.sets.save(self.addresses.unexpired(), self.addresses.epochs()[0].first_slot())
+        self.sets.save(self.addresses.unexpired(), self.addresses.epochs())
     }
 
     /// A start reads only some of the sets that have no retained slot. Peers name those that are still owed.
@@ -239,17 +243,18 @@ impl Driver {
 
     /// Has the disk read the sets that are wanted, and write those that it lacks or has lost.
     pub(in crate::driver) fn tend_sets(&mut self) {
-        if let Some(slot) = self.withdrawn_set()
-            && let Some(state @ State::Sound) = self.sets.sequence.get_mut(&slot)
-        {
-            tracing::warn!(slot, "dropping a validator set that peers have withdrawn");
-            *state = State::Withdrawn { has_file: true };
-            self.sets.marks.given.remove(&slot);
-            self.sets.marks.taken.insert(slot);
+        for set @ (slot, _) in Vec::from_iter(self.withdrawn_sets()) {
+            if let Some(state @ State::Sound) = self.sets.sequence.get_mut(&slot) {
+                tracing::warn!(slot, "dropping a validator set that peers have withdrawn");
+                *state = State::Withdrawn { has_file: true };
+                self.sets.marks.given.remove(&slot);
+                self.sets.marks.taken.insert(set);
+            }
         }
         // The word of a withdrawal must outlast the disks that have seen it.
-        let learnt = self.swarm().live().members().withdrawn_elsewhere();
-        self.sets.marks.taken.extend(learnt.filter(|it| !self.sets.sequence.contains_key(it)));
+        let named = self.swarm().withdrawals().iter().copied();
+        let learnt = Vec::from_iter(named.filter(|&it| self.sets.has_other(&self.addresses, it)));
+        self.sets.marks.withdrawn.extend(learnt);
         let sets = &self.sets;
         let is_unlisted = sets.unlisted.is_some();
         // What follows a guess may have expired long ago.

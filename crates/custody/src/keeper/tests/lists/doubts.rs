@@ -112,6 +112,58 @@ fn joiners_do_not_vouch_for_a_set_whose_blocks_they_do_not_list() {
     assert_soon_known(&mut net, 7..8, root);
 }
 
+/// A signer returns on a backup, while the other two are cut off. Gives the later block.
+fn restore_a_signer(is_noticed: bool) -> (Net, Root) {
+    let mut net = with_stakes(&[10, 20, 20, 25, 25], 0, first_has_every_turn());
+    let backup = net.nodes[2].disk.clone();
+    (3..5).for_each(|node| net.stop(node));
+    net.advance(1);
+    let root = published(&mut net, 0..3);
+    net.advance(1);
+    split(&mut net, 0..2);
+    net.restart_with(2, backup);
+    if is_noticed {
+        net.input(2, Input::Outdated);
+    }
+    (3..5).for_each(|node| net.start(node));
+    (net, root)
+}
+
+#[test]
+fn a_copied_disk_completes_no_quorum_for_the_slots_before_its_start() {
+    let (mut net, root) = restore_a_signer(true);
+    assert_never_denied(&mut net, 2..5, root);
+    net.restart(2);
+    assert_never_denied(&mut net, 2..5, root);
+    split(&mut net, 0..0);
+    assert_soon_known(&mut net, 2..5, root);
+}
+
+#[test]
+#[should_panic(expected = "denied by")]
+fn known_issue_w138_a_snapshot_completes_no_quorum_for_the_slots_before_its_start() {
+    let (mut net, root) = restore_a_signer(false);
+    assert_never_denied(&mut net, 2..5, root);
+}
+
+#[test]
+fn disks_that_have_stood_by_deny_no_block_of_their_twins() {
+    let mut net = with_stakes(&[1; 4], 0, first_has_every_turn());
+    let spares = Vec::from_iter((0..3).map(|node| net.nodes[node].disk.clone()));
+    let root = published(&mut net, 0..4);
+    net.advance(1);
+    net.stop(3);
+    for (node, disk) in spares.into_iter().enumerate() {
+        net.restart_with(node, disk);
+        [true, false].into_iter().for_each(|it| net.input(node, Input::Standby(it)));
+    }
+    assert_never_denied(&mut net, 0..3, root);
+    (0..3).for_each(|node| net.restart(node));
+    assert_never_denied(&mut net, 0..3, root);
+    net.start(3);
+    assert_soon_known(&mut net, 0..4, root);
+}
+
 #[test]
 fn an_emptied_signer_completes_no_quorum_for_the_slots_before_its_start() {
     for has_earlier_block in [true, false] {

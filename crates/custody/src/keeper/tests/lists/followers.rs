@@ -422,6 +422,20 @@ fn a_follower_denies_nothing_before_its_upstream_has_noticed_a_cut() {
 }
 
 #[test]
+fn a_follower_whose_chain_lags_denies_no_header_of_a_later_slot() {
+    let mut tree = Tree::new(Net::new(4, 0, by_default));
+    let node = tree.follow(&[3]);
+    tree.net.advance(8);
+    let root = published(&mut tree.net, 0..4);
+    tree.net.pause(Duration::from_millis(1));
+    tree.input(node, Input::Check);
+    let Follower { custody, members, .. } = &tree.followers[0];
+    assert_eq!(custody.header(tree.net.now, members, root), Err(Absence::CatchingUp));
+    tree.run(5);
+    assert_eq!(tree.header(node, root), Ok(Some(9)));
+}
+
+#[test]
 fn a_follower_denies_a_header_beside_an_upstream_that_makes_no_survey() {
     for upstreams in [[2, 3], [3, 2]] {
         let mut tree = Tree::new(Net::new(4, 0, by_default));

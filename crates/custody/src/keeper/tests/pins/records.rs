@@ -188,3 +188,24 @@ fn an_unobtainable_supply_stays_named_until_it_is_synced() {
     net.release(0);
     assert!(net.hold([0], root) && net.keeper(0).unobtainable().is_empty());
 }
+
+#[test]
+fn a_keeper_that_was_down_revives_no_supply_that_its_owner_has_deleted() {
+    let mut net = Net::new(4, 0, by_default);
+    let root = supplied(&mut net, [0]);
+    net.run(10);
+    net.stop(1);
+    for _ in 0..130 {
+        net.advance(2);
+        net.run(12);
+    }
+    assert!(net.nodes[0].disk.roots.is_empty());
+    net.start(1);
+    net.wait_until_ready(1);
+    net.restart(0);
+    net.wait_until_ready(0);
+    net.run(20);
+    let members = &net.nodes[0].process.as_ref().unwrap().1;
+    assert!(net.keeper(0).facts(root, members).is_deleted);
+    assert_eq!(net.keeper(0).unobtainable(), []);
+}
