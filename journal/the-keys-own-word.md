@@ -49,6 +49,6 @@ Beside [the earlier rows](grants.md#what-is-left), these pairs of runs look the 
 | it must | so it also |
 |---|---|
 | refuse a slot that the old host signed alone, after every voter had crashed, or had stopped within that slot | loses that slot if the old host signed nothing |
-| sign after a crash | signs if a backup was copied over the old files, which keeps their times of birth |
+| sign after a crash | signs if a backup was copied over the old files, which keeps their times of birth. A label on the directory has since told most of those apart (S39) |
 | sign after a reboot | signs from a snapshot on a clone that has the same hardware addresses |
 | start a new network | lets new disks, or old hosts that have all been replaced, grant each other their keys in a partition |

@@ -1,4 +1,4 @@
-# W196: a proposer whose root never reached its disk says that it had no block (open)
+# W196: a proposer whose root never reached its disk says that it had no block
 
 **Found by** the fourth test of the record.
 
@@ -6,4 +6,8 @@
 
 **Cause.** `Guard::record` does not sync the root, and only warns if the write fails. `Keeper::has_broken_off` takes a reservation with no root for proof that nothing was signed. By reading, a power cut just after a publish does the same.
 
-**Test.** `tests/bugs/ledgers/a_proposer_whose_root_never_reached_its_disk_says_that_it_had_no_block.py`, which is expected to fail.
+**Fix.** Only a stream's slot can count as broken off. The guard syncs a mark when the stream opens, and syncs the root over it before the block is signed.
+
+**Test.** `only_a_stream_that_has_signed_no_root_…` in `crates/lab/tests/storage/guard.rs`, and its script.
+
+**Cost.** One more sync at each end of a stream. A plain publish that a crash interrupts ends with *missing*.

@@ -40,6 +40,11 @@ impl Records {
         self.spans.get(key).map_or(&[], Vec::as_slice)
     }
 
+    /// True if no other key has a record.
+    pub fn has_only(&self, key: &PublicKey) -> bool {
+        self.spans.keys().all(|it| it == key)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.spans.is_empty()
     }

@@ -12,7 +12,7 @@ use rand_chacha::ChaCha12Rng;
 use swell_codec::Root;
 use swell_types::seam::{Command, Links, Report, Standing};
 use swell_types::wire::Control;
-use swell_types::wire::grants::{Holder, Terms};
+use swell_types::wire::grants::{Holder, Role, Terms};
 use swell_types::wire::signing::{Continuity, Signing, Testimony};
 use swell_types::{
     Checked, Config, FollowerId, Header, Membership, PeerId, PublishError, Slot, Time,
@@ -196,8 +196,9 @@ impl Signer {
             || members.epoch_of(slot).is_some_and(|it| inquiry.has_heard_all(it, members));
         let is_free = self.grants.leave_free(slot, false, members)
             || (has_heard_all() && self.grants.leave_free(slot, true, members));
+        let is_released = || self.claimant.follows_release() && self.grants.all_free(slot, members);
         !(is_free && inquiry.clears(slot, members))
-            || self.start.withholds(slot, inquiry, members, &self.config)
+            || (self.start.withholds(slot, inquiry, members, &self.config) && !is_released())
     }
 
     /// The inquiry, unless a pause or an outage has made its evidence stale.
@@ -242,6 +243,14 @@ impl Signer {
         self.is_spare
     }
 
+    /// True while this process has yet to take its key from another, which may be telling peers what the key has not received.
+    pub fn awaits_key(&self, now: Time, members: &Membership) -> bool {
+        let is_contested = self.claimant.role == Role::New && self.grants.support.is_contested();
+        let is_successor =
+            is_contested || self.claimant.role == Role::Retired || self.claimant.is_former_spare();
+        self.is_standby(now) || (is_successor && !self.grants.suffice(now, members))
+    }
+
     /// True while this process yields to another with the same key.
     pub fn is_standby(&self, now: Time) -> bool {
         matches!(self.state, State::Standby { until } if now < until)
@@ -256,6 +265,7 @@ impl Signer {
             }
             _ => self.wake(now, members),
         }
+        self.witness.infer_role(cx!(self, now, members));
         match report {
             &Report::LinkUp(peer) if FollowerId::of(peer).is_none() => {
                 self.linked.insert(peer);
@@ -375,6 +385,7 @@ impl Signer {
         grants.sampled.review(now, members, inquiry.is_over());
         grants.ask_for_votes(cx, |slot| own.contains_key(&slot));
         self.witness.correct_gap(cx, || inquiry.supports_slot(&self.config.seed, members));
+        self.witness.revise_role(cx, || inquiry.shows_no_block(members));
         self.is_new &= !inquiry.is_over() || inquiry.is_alone();
         if !grants.suffice(now, members) {
             return;

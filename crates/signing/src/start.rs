@@ -2,9 +2,10 @@
 //!
 //! A quorum shows every block that has a certificate. But the last block of a process that died may have reached
 //! one peer, or none, and a restored disk looks sound. The clock bounds that block's slot, and the chain passes
-//! the bound by itself. So a start gives up those slots, whatever a quorum says. It keeps them in three cases:
+//! the bound by itself. So a start gives up those slots, whatever a quorum says. It keeps them in four cases:
 //!
 //! - The disk is as a process left it at its stop. In a small set the [grants](crate::grants) show any later process.
+//! - The disk is new and has a release, and every voter of a small set leaves the slot free. The signer checks this.
 //! - Every other validator has answered, and nothing shows that the disk is old or emptied.
 //! - The chain is [being launched](Inquiry::is_launch). Its first block could not be signed otherwise.
 

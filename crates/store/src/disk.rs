@@ -2,6 +2,8 @@
 //! offset. The contract is the weakest that POSIX gives, so a store that is correct against it is
 //! correct on a real disk.
 
+mod labels;
+
 use std::fmt::Debug;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -59,6 +61,15 @@ pub trait Disk: Debug + Send + Sync {
     /// but one that wraps another should pass this on.
     fn stat(&self, _name: &str) -> io::Result<Option<Stat>> {
         Ok(None)
+    }
+
+    /// Replaces the directory's *label*: a number that stays if a backup is copied over its files. It needs no sync.
+    /// A disk need have no labels, but one that wraps another should pass this on.
+    fn set_label(&self, _label: Option<u64>) {}
+
+    /// The directory's label, and any that a backup has brought.
+    fn labels(&self) -> Vec<u64> {
+        Vec::new()
     }
 }
 
@@ -214,6 +225,14 @@ impl Disk for Directory {
     fn stat(&self, name: &str) -> io::Result<Option<Stat>> {
         let metadata = fs::metadata(self.path()?.join(name))?;
         Ok(Some(Stat { id: id_of(&metadata), bytes: metadata.len() }))
+    }
+
+    fn set_label(&self, label: Option<u64>) {
+        self.path().into_iter().for_each(|path| labels::replace(path, label));
+    }
+
+    fn labels(&self) -> Vec<u64> {
+        self.path().map(labels::read).unwrap_or_default()
     }
 }
 

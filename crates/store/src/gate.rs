@@ -79,4 +79,12 @@ impl Disk for Gate {
     fn stat(&self, name: &str) -> io::Result<Option<Stat>> {
         self.inner.stat(name)
     }
+
+    fn set_label(&self, label: Option<u64>) {
+        self.for_writing().into_iter().for_each(|disk| disk.set_label(label));
+    }
+
+    fn labels(&self) -> Vec<u64> {
+        self.inner.labels()
+    }
 }

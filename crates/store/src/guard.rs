@@ -5,6 +5,9 @@
 //! The root is recorded afterwards, with no sync. Losing it loses only the right to publish the
 //! same block again: a slot that an earlier process reserved, with no root on record, is refused.
 //!
+//! A stream's readers must be told for certain if it has broken off. So its slot first gets a synced mark in place of a
+//! root, and its root is synced over that before it is signed.
+//!
 //! The file has five pages, overwritten in place so that a full disk does not matter: the roots, and
 //! two pairs of copies of the reservations. A reservation overwrites the older pair, and syncs once.
 //! So a power cut tears one pair at most, while the other has every slot that was signed, and a
@@ -14,12 +17,14 @@
 //! of them, or a page of roots, could not be read, the guard is *unread*: it signs and writes nothing until it has been read.
 //! With rounds the doubt takes whole heights, which no chain can wait out. So it spares the [`rounds`] that are known to be free.
 //!
+//! A backup that is copied over the file looks sound. So the directory's [label](Disk::set_label) names the last reserved slot too.
+//!
 //! Reservations that no longer fit are merged into a few spans of refused slots. One floor would do
 //! for a clock that is right, but turns taken in a false future would raise it above the present.
 
 mod state;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::{Deref, DerefMut, Range};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -53,6 +58,9 @@ const MAX_SPANS: usize = 8;
 
 /// On disk, what follows this is spans.
 const SPANS_FOLLOW: Slot = Slot::MAX;
+
+/// Stands for the root of a stream that has none yet.
+const NO_ROOT: [u8; 32] = [0; 32];
 
 /// Stands for the number of a copy that has none.
 const UNNUMBERED: u64 = u64::MAX;
@@ -131,7 +139,7 @@ impl Guard {
     pub fn is_used(&self, slot: Slot) -> bool {
         let state = locked(&self.copy);
         match state.slots.get(&slot) {
-            Some(claim) => matches!(claim, Claim::Unknown | Claim::Signed(_)),
+            Some(claim) => matches!(claim, Claim::Unknown | Claim::Broken | Claim::Signed(_)),
             None => state.floor.is_some() && !state.is_in_doubt && !self.is_unused(&state, slot),
         }
     }
@@ -164,9 +172,24 @@ impl Guard {
             found = State { floor: Some(0), ..State::default() };
             file.write_at(0, &[0; 5 * PAGE_BYTES])?;
             self.write_reservations(&*file, &mut found, 0, &[], &BTreeSet::new())?;
+            disk.set_label(None);
             disk.sync_names()?;
         } else if found.is_in_doubt {
             tracing::warn!("the signing guard is damaged; this node will skip its next turn");
+        }
+        for slot in disk.labels() {
+            if !found.is_in_doubt
+                && !found.slots.contains_key(&slot)
+                && self.is_unused(&found, slot)
+            {
+                tracing::warn!(
+                    slot,
+                    "the signing guard is older than its directory's last signature"
+                );
+                found.spans.push(slot.saturating_sub(self.doubted_slots)..slot + 1);
+                let (floor, spans) = merge(found.floor.unwrap_or(0), found.spans);
+                (found.floor, found.spans) = (Some(floor), spans);
+            }
         }
         if self.rounds > 1 {
             let saved = rounds::read(disk, &self.seal);
@@ -185,10 +208,12 @@ impl Guard {
 
     /// Must follow a reservation, before the slot is signed.
     pub(crate) fn note_round(&self, disk: &dyn Disk, slot: Slot) -> io::Result<()> {
+        let mut state = self.lock();
+        let mut near = state.slots.range(slot..=slot.saturating_add(self.doubted_slots));
+        disk.set_label(near.rfind(|it| !matches!(it.1, Claim::Early)).map(|it| *it.0));
         if !self.is_late_round(slot) {
             return Ok(());
         }
-        let mut state = self.lock();
         let last = state.last_round.or(state.last_refused()).unwrap_or(Slot::MAX).max(slot);
         state.last_round = Some(last);
         rounds::write(disk, &self.seal, last)
@@ -251,7 +276,7 @@ impl Guard {
             return Err(GuardError::MayHaveSigned(slot));
         };
         match state.slots.get(&slot) {
-            Some(Claim::Reserved | Claim::Signed(_)) => return Ok(()),
+            Some(Claim::Reserved | Claim::Streaming | Claim::Signed(_)) => return Ok(()),
             Some(Claim::Early) => {
                 state.slots.insert(slot, claim);
                 return Ok(());
@@ -274,25 +299,34 @@ impl Guard {
         Ok(())
     }
 
-    /// Refuses a slot that has a root. A stream cannot show that it has the same before it has sent a part of its block.
-    pub fn check_unsigned(&self, slot: Slot) -> Result<(), GuardError> {
-        match self.lock().slots.get(&slot) {
-            Some(&Claim::Signed(root)) => Err(GuardError::AlreadySigned(slot, root)),
-            _ => Ok(()),
-        }
+    /// Marks a reserved slot as a stream's, and syncs. It refuses one that has a root, since a stream cannot show that
+    /// it has the same before it has sent a part of its block.
+    pub fn begin_stream(&self, slot: Slot) -> Result<(), GuardError> {
+        let mut state = self.lock();
+        match state.slots.get(&slot) {
+            Some(&Claim::Signed(root)) => return Err(GuardError::AlreadySigned(slot, root)),
+            Some(Claim::Reserved) => state.slots.insert(slot, Claim::Streaming),
+            _ => return Ok(()),
+        };
+        Ok(self.sync_roots(&state)?)
+    }
+
+    fn sync_roots(&self, state: &State) -> io::Result<()> {
+        let file = self.file()?;
+        self.write_roots(&*file, state)?;
+        file.sync()
     }
 
     /// Writes and syncs as a reservation does, and reserves nothing. The caller learns how long that takes.
     ///
     /// It holds the lock, or it could be told of a failed write in place of the reservation that made it.
     pub fn probe(&self) -> io::Result<()> {
-        let (state, file) = (self.lock(), self.file()?);
+        let (state, _) = (self.lock(), self.file()?);
         // The roots on the disk may be all that is left of a lost reservation.
         if state.is_in_doubt || state.floor.is_none() {
             return Ok(());
         }
-        self.write_roots(&*file, &state)?;
-        file.sync()
+        self.sync_roots(&state)
     }
 
     /// The last slot that has been reserved.
@@ -310,20 +344,26 @@ impl Guard {
             .map(|(&slot, _)| slot)
     }
 
-    /// The slots that earlier processes have reserved, and whose roots are not on record.
+    /// The slots that earlier processes have reserved for streams, and in which they have signed no root.
     pub fn unrecorded(&self) -> Vec<Slot> {
         let state = self.lock();
-        state.slots.iter().filter(|it| matches!(it.1, Claim::Unknown)).map(|it| *it.0).collect()
+        state.slots.iter().filter(|it| matches!(it.1, Claim::Broken)).map(|it| *it.0).collect()
     }
 
-    /// Binds a reserved slot to `root`, which may then be signed. It does not sync.
+    /// Binds a reserved slot to `root`, which may then be signed. It syncs only for a stream.
     pub fn record(&self, slot: Slot, root: Root) -> Result<(), GuardError> {
         let mut state = self.lock();
         match state.slots.get(&slot) {
             Some(Claim::Reserved) => state.slots.insert(slot, Claim::Signed(root)),
+            Some(Claim::Streaming) => {
+                state.slots.insert(slot, Claim::Signed(root));
+                let outcome = self.sync_roots(&state);
+                state.slots.extend(outcome.is_err().then_some((slot, Claim::Streaming)));
+                return Ok(outcome?);
+            }
             Some(&Claim::Signed(signed)) if signed == root => return Ok(()),
             Some(&Claim::Signed(signed)) => return Err(GuardError::AlreadySigned(slot, signed)),
-            Some(Claim::Unknown) => return Err(GuardError::MayHaveSigned(slot)),
+            Some(Claim::Unknown | Claim::Broken) => return Err(GuardError::MayHaveSigned(slot)),
             Some(Claim::Early) | None => return Err(GuardError::NotReserved(slot)),
         };
         if let Err(error) = self.file().and_then(|file| self.write_roots(&*file, &state)) {
@@ -404,9 +444,12 @@ impl Guard {
     fn write_roots(&self, file: &dyn File, state: &State) -> io::Result<()> {
         let mut payload = Vec::new();
         for (slot, claim) in &state.slots {
-            if let Claim::Signed(root) = claim {
-                payload.extend(slot.to_le_bytes().iter().chain(root.as_bytes()));
-            }
+            let root = match claim {
+                Claim::Signed(root) => root.as_bytes(),
+                Claim::Streaming | Claim::Broken => &NO_ROOT,
+                Claim::Early | Claim::Reserved | Claim::Unknown => continue,
+            };
+            payload.extend(slot.to_le_bytes().iter().chain(root));
         }
         let page = self.unread_roots.iter().position(|is_unread| !is_unread.load(Relaxed));
         let page = page.ok_or_else(|| io::Error::other("the recorded roots are unread"))?;
@@ -476,8 +519,8 @@ impl Guard {
             return Err(io::Error::other("it is damaged, and its recorded roots cannot be read"));
         }
         (self.unread_roots.iter().zip(are_unread)).for_each(|(flag, it)| flag.store(it, Relaxed));
-        for (slot, root) in roots {
-            let claim = state.slots.entry(slot).and_modify(|it| *it = Claim::Signed(root));
+        for (slot, found) in roots {
+            let claim = state.slots.entry(slot).and_modify(|it| *it = found);
             // Its reservation may be the one that was lost.
             if state.is_in_doubt {
                 claim.or_insert(Claim::Unknown);
@@ -486,17 +529,25 @@ impl Guard {
         Ok(state)
     }
 
-    /// The recorded roots, and which of their pages could not be read.
-    fn read_roots(&self, file: &dyn File) -> (Vec<(Slot, Root)>, [bool; 2]) {
+    /// The recorded roots and broken streams, and which of their pages could not be read.
+    fn read_roots(&self, file: &dyn File) -> (BTreeMap<Slot, Claim>, [bool; 2]) {
         let pages = ROOTS.map(|at| self.seal.read(file, NAME, at));
         let are_unread = pages.each_ref().map(Result::is_err);
         let entry = |bytes: &[u8]| {
             let (slot, root) = bytes.split_first_chunk()?;
-            Some((Slot::from_le_bytes(*slot), Root::from_bytes(*root.first_chunk()?)))
+            Some((Slot::from_le_bytes(*slot), *root.first_chunk()?))
         };
         let pages = pages.iter().flatten().flatten();
         let entries = pages.flat_map(|page| page.chunks(size_of::<Slot>() + size_of::<Root>()));
-        (entries.filter_map(entry).collect(), are_unread)
+        let mut claims = BTreeMap::new();
+        for (slot, root) in entries.filter_map(entry) {
+            if root != NO_ROOT {
+                claims.insert(slot, Claim::Signed(Root::from_bytes(root)));
+            } else if !are_unread.contains(&true) {
+                claims.entry(slot).or_insert(Claim::Broken);
+            }
+        }
+        (claims, are_unread)
     }
 
     pub(crate) fn has_unread_roots(&self) -> bool {
@@ -512,9 +563,9 @@ impl Guard {
             return;
         }
         let mut state = self.lock();
-        for (slot, root) in roots {
+        for (slot, found) in roots {
             if let Some(claim @ Claim::Unknown) = state.slots.get_mut(&slot) {
-                *claim = Claim::Signed(root);
+                *claim = found;
             }
         }
         flags().for_each(|(flag, is_unread)| _ = flag.fetch_and(is_unread, Relaxed));

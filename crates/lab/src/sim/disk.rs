@@ -125,7 +125,7 @@ impl Disk {
     pub fn reserve_unsigned(&self, slot: Slot) -> Result<(), GuardError> {
         let Self::Real(real) = self else { return Ok(()) };
         let guard = real.store().guard();
-        guard.reserve(slot).and_then(|()| guard.check_unsigned(slot))
+        guard.reserve(slot).and_then(|()| guard.begin_stream(slot))
     }
 
     /// True if the guard refuses new blocks for a slot.

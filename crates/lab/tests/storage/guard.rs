@@ -145,7 +145,7 @@ fn a_clean_stop_frees_only_the_early_reservations_that_nobody_has_used() {
         let store = open(&disk);
         (5..=8).for_each(|slot| store.guard().reserve_early(slot).unwrap());
         sign(&store, 5, A).unwrap();
-        store.reserve(6).and_then(|()| store.guard().check_unsigned(6)).unwrap();
+        store.reserve(6).and_then(|()| store.guard().begin_stream(6)).unwrap();
         store.guard().reserve(7).unwrap();
         (5..=8).for_each(|slot| store.guard().reserve_early(slot).unwrap());
         assert!(matches!(store.guard().record(8, A), Err(NotReserved(8))));
@@ -225,4 +225,18 @@ fn a_root_on_record_is_heeded_though_every_copy_of_its_reservation_is_lost() {
     }
     sign(&open(&disk), 20, B).unwrap_err();
     assert!(sign(&open(&disk), 100, B).is_err());
+}
+
+#[test]
+fn only_a_stream_that_has_signed_no_root_is_known_to_have_broken_off() {
+    let medium = MemoryDisk::default();
+    let disk = FaultyDisk::new(Arc::new(medium.clone()), Unsynced::Lost);
+    let store = open(&disk);
+    (1..4).for_each(|slot| store.reserve(slot).unwrap());
+    (1..3).for_each(|slot| store.guard().begin_stream(slot).unwrap());
+    (2..4).for_each(|slot| store.guard().record(slot, A).unwrap());
+    disk.cut_power_after(0);
+    store.reserve(4).unwrap_err();
+    drop((store, disk));
+    assert_eq!(open(&medium).guard().unrecorded(), [1]);
 }

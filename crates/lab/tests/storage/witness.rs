@@ -129,3 +129,27 @@ fn the_last_gap_that_the_protocol_names_outlasts_restarts() {
         store.write();
     }
 }
+
+#[test]
+fn a_guard_that_is_copied_over_a_later_one_refuses_the_last_slots_of_that() {
+    let folder = tempfile::tempdir().unwrap();
+    let start = || {
+        Store::open(
+            Arc::new(Directory::new(folder.path()).unwrap()),
+            &chain(),
+            &key(),
+            Default::default(),
+        )
+        .unwrap()
+    };
+    let store = start();
+    store.reserve(5).unwrap();
+    let backup = std::fs::read(folder.path().join("guard")).unwrap();
+    [21, 20].into_iter().for_each(|slot| store.reserve(slot).unwrap());
+    drop(store);
+    std::fs::write(folder.path().join("guard"), backup).unwrap();
+    for later in [22, 23] {
+        let store = start();
+        assert_eq!([20, 21, later].map(|slot| store.reserve(slot).is_ok()), [false, false, true]);
+    }
+}

@@ -42,7 +42,7 @@ impl Node {
             node.may_publish(slot, 0, None).await?;
             let permit = permit(&node.0.jobs.publishing).await;
             let reserve = move |store: &Store| {
-                store.reserve(slot).and_then(|()| store.guard().check_unsigned(slot))
+                store.reserve(slot).and_then(|()| store.guard().begin_stream(slot))
             };
             node.on_disk(&permit, reserve).await??;
             // The writer is made there, so that it is dropped if this call is.

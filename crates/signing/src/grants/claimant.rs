@@ -150,6 +150,11 @@ impl Claimant {
         }
     }
 
+    /// True if this is a new disk's first process, and another has told it what the key has signed.
+    pub fn follows_release(&self) -> bool {
+        !self.is_heir && !self.past.released.0.is_empty()
+    }
+
     /// True if an earlier process of this very disk has had the key.
     pub fn is_returning(&self) -> bool {
         self.is_heir && !self.is_unproven
@@ -210,7 +215,7 @@ impl Claimant {
     }
 
     /// True if this disk has had a twin, and has not had the key since.
-    fn is_former_spare(&self) -> bool {
+    pub fn is_former_spare(&self) -> bool {
         self.role == Role::Spare || (self.role == Role::New && self.had_twin && !self.is_copy)
     }
 

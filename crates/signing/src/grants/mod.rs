@@ -131,6 +131,14 @@ impl Grants {
         })
     }
 
+    /// True if the set of `slot` is small, and every voter has left that slot free.
+    pub fn all_free(&self, slot: Slot, members: &Membership) -> bool {
+        let is_free = |it: &Held| !taken::covers(taken::of(&it.offer, false), slot, false, members);
+        let voters = members.epoch_of(slot).and_then(|it| self.voters.get(&it.first_slot()));
+        let voters = voters.filter(|it| !it.are_of_large_set());
+        voters.is_some_and(|it| it.peers().all(|it| self.held.get(&it).is_some_and(is_free)))
+    }
+
     /// What any voter says of a holder that has ended with its disk. One alone may have seen its stream.
     fn lost(&self) -> Taken {
         let last = self.held.values().filter_map(|it| it.offer.predecessor);

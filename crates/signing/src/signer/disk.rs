@@ -47,7 +47,8 @@ impl Signer {
                 self.witness.answer_due(cx!(self, now, members));
                 self.release_passed();
             }
-            GrantNews::Read(None) | GrantNews::Unread => {}
+            GrantNews::Read(None) => self.witness.has_no_role = self.config.has_run,
+            GrantNews::Unread => {}
         }
     }
 

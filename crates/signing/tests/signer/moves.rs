@@ -284,3 +284,43 @@ fn a_new_host_waits_out_the_lease_that_a_voter_has_lost_with_its_disk() {
     }
     assert!(signed[0].last() < signed[1].first() && signed[0].contains(&25), "{signed:?}");
 }
+
+/// By the clock, node 0 ends in slot 20 and starts again at once, beside so many peers.
+fn keeps_its_turn(end: fn(&mut Net), peers: usize) -> bool {
+    let mut net = super::spares::mesh();
+    net.show(12, 1..4);
+    net.begin(20);
+    end(&mut net);
+    net.link(0, 1..=peers);
+    net.run(4.0);
+    net.signs(20)
+}
+
+fn stop_and_wipe(net: &mut Net) {
+    net.stop(0);
+    net.wipe(0);
+}
+
+#[test]
+fn by_the_clock_a_new_disk_keeps_its_turn_after_a_clean_stop_if_every_voter_agrees() {
+    let crashes_since = |net: &mut Net| {
+        stop_and_wipe(net);
+        net.link(0, 1..3);
+        net.run(4.0);
+        net.wipe(0);
+    };
+    assert!(keeps_its_turn(stop_and_wipe, 3));
+    assert!(!keeps_its_turn(stop_and_wipe, 2) && !keeps_its_turn(crashes_since, 3));
+}
+
+#[test]
+#[should_panic(expected = "it loses its turn")]
+fn known_issue_crashed_turn_a_node_that_crashes_keeps_its_turn_beside_a_quorum() {
+    assert!(keeps_its_turn(|net| net.restart(0), 2), "it loses its turn");
+}
+
+#[test]
+#[should_panic(expected = "it loses its turn")]
+fn known_issue_crashed_turn_a_node_that_loses_its_disk_keeps_its_turn_if_all_answer() {
+    assert!(keeps_its_turn(|net| net.wipe(0), 3), "it loses its turn");
+}

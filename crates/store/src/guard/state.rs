@@ -33,6 +33,10 @@ pub(super) enum Claim {
     Early,
     /// This process reserved it, and has signed nothing.
     Reserved,
+    /// The same, for a stream. The disk says that its root will be synced before it is signed.
+    Streaming,
+    /// An earlier process reserved it for a stream, and signed no root.
+    Broken,
     /// An earlier process reserved it, and we do not know what it signed.
     Unknown,
     Signed(Root),
@@ -43,7 +47,8 @@ impl State {
     /// many slots may still be in use, as by a stream, and so have room of their own.
     pub fn displaced_by(&self, slot: Slot, within: u64) -> Vec<Slot> {
         let (open, closed): (Vec<Slot>, Vec<Slot>) = self.slots.keys().partition(|other| {
-            matches!(self.slots[other], Claim::Reserved) && other.abs_diff(slot) <= within
+            matches!(self.slots[other], Claim::Reserved | Claim::Streaming)
+                && other.abs_diff(slot) <= within
         });
         let farthest = |mut slots: Vec<Slot>| {
             slots.sort_by_key(|other| other.abs_diff(slot));
