@@ -46,5 +46,5 @@ Tests: `known_issue_upgrade_retention_…`.
 
 Neither loses anything, and both end when the blocks expire.
 
-- **A half-sent block, while a validator is down.** That validator may have the other chunks, so this node's may be needed. Peers confirm only whole blocks. Handing over a part would need a new kind of claim, and we have not tried it. Test: `known_issue_half_sent_a_drain_…`.
+- **A half-sent block behind NAT, while a validator is down.** That validator may have the other chunks, so this node's may be needed. [Linked peers take them over](bugs/bug-C141-a-half-sent-block-stalls-a-drain.md), but a relay passes on only whole blocks. Test: `known_issue_half_sent_a_drain_…`.
 - **Over about a thousand of the largest blocks, on one key's word.** A peer cannot tell such a drain from a liar who fills its disk, so some limit must refuse it. Test: `known_issue_gathered_…`.

@@ -1,11 +1,13 @@
-# K19: a lower retention shuts out a leaver whose set is not in memory (open)
+# K19: a lower retention shut out a leaver whose set was not in memory
 
 **Found by** a reading of the fix of K16, and then on real processes.
 
 **How it showed.** After 420 further sets and a lowered retention, the validators called a leaver's supply missing.
 
-**Cause.** A node holds only 256 sets beyond its present retention, and admits only their validators.
+**Cause.** A node held only 256 sets beyond its present retention, and admitted only their validators.
 
-**Why it is open.** That limit bounds memory, the start, and the sets that peers name. Admitting a key without its set needs a second table of peers. That was not built.
+**Fix.** That room is counted from the first slot that a longer retention still owes. The node reads those sets back from its disk.
 
-**Test.** Its script, which is expected to fail.
+**Test.** Its script, and `a_leaver_of_many_sets_ago_gives_its_supply_after_the_retention_is_lowered`.
+
+**Cost.** Until then the sets take as much memory as they did before the retention was lowered.

@@ -159,6 +159,15 @@ impl Drain {
         self.open.iter().copied()
     }
 
+    pub fn is_open(&self, root: Root) -> bool {
+        self.open.contains(&root)
+    }
+
+    /// The peers that have had offers on their present links.
+    pub fn asked(&self) -> impl Iterator<Item = PeerId> {
+        self.offered.keys().copied()
+    }
+
     pub fn confirmers(&self) -> impl Iterator<Item = PeerId> {
         self.confirmers.iter().map(PeerId)
     }

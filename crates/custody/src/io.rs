@@ -69,6 +69,8 @@ pub enum Output {
         held: Slot,
         /// The sets from this slot on still admit their validators, though their slots have expired.
         outrun: Option<Slot>,
+        /// A longer retention still owes a block of this slot, so the sets from there on take none of the room for expired ones.
+        prolonged: Option<Slot>,
     },
     /// The outcome of [`Input::Supply`] on this disk. [`Recorded`](Self::Recorded) follows a success.
     Supplied(Root, Result<(), SupplyError>),

@@ -122,7 +122,8 @@ impl Swarm {
                 }
                 Output::Disk(job)
             }
-            custody::Output::Sets { held, outrun } => {
+            custody::Output::Sets { held, outrun, prolonged } => {
+                self.live.set_prolonged(prolonged);
                 self.live.keep_sets(now, held, outrun);
                 let admitted = self.live.members().oldest_with_epoch();
                 self.outputs.push_back(Output::Expire(admitted));

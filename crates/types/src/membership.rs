@@ -64,6 +64,8 @@ pub struct Membership {
     recent: VecDeque<Slot>,
     /// Epochs do not expire from this slot on, since its block is still owed to their validators.
     outrun: Option<Slot>,
+    /// The first slot of which a longer retention than the present one still owes a block.
+    prolonged: Option<Slot>,
     /// The first slot of which this node may have a block.
     held_from: Slot,
     slot_began_at: Time,
@@ -93,6 +95,7 @@ impl Membership {
             slot,
             recent: [slot].into(),
             outrun: None,
+            prolonged: None,
             held_from: Slot::MAX,
             slot_began_at: now,
             has_seen_slot_begin: false,
@@ -143,13 +146,24 @@ impl Membership {
 
     /// There is no room for the epochs before this slot, whether or not their blocks are still owed.
     pub fn first_with_room(&self) -> Slot {
-        let expired = self.position(self.oldest_slot()).unwrap_or(0);
+        let oldest = self.oldest_slot().min(self.prolonged.unwrap_or(Slot::MAX));
+        let expired = self.position(oldest).unwrap_or(0);
         expired.checked_sub(MAX_EXPIRED_SETS).map_or(0, |at| self.epochs[at].first_slot())
     }
 
     /// The last [`prune`](Self::prune) has kept the epochs that have a slot from this one on.
     pub fn held_from(&self) -> Slot {
         self.held_from
+    }
+
+    /// Gives the epochs from this slot on the room that they had under an earlier, longer retention.
+    pub fn set_prolonged(&mut self, slot: Option<Slot>) {
+        self.prolonged = slot;
+    }
+
+    /// The slot from which such a retention needs the epochs.
+    pub fn prolonged(&self) -> Option<Slot> {
+        self.prolonged
     }
 
     /// Keeps the epochs from this slot on, which a fast chain has left behind before its time.

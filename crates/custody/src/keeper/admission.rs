@@ -2,13 +2,17 @@
 //!
 //! That takes a set which has this node, and does not expire sooner. A node that lacks the set in force, as while its
 //! chain replays, asks its peers whether it is a member.
+//!
+//! A leaver may owe pins for longer than the present retention, and is admitted while its keepers' records show that.
+//! Its own word cannot count, so the keepers tell each other how far such records reach, for the sake of new disks.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use swell_types::quorum;
-use swell_types::wire::repair::Repair;
-use swell_types::{IndexSet, PeerId, Slot, Time};
+use swell_types::wire::repair::{Repair, Slots};
+use swell_types::{Config, IndexSet, PeerId, Slot, Time};
 
 use super::handover::lacks_set_of;
 use super::{Keeper, SupplyError, validator_key};
@@ -22,6 +26,12 @@ pub(super) struct Admission {
     /// The slot in whose set each linked peer has last said that it has this node.
     member_in: BTreeMap<PeerId, Slot>,
     ask_at: Time,
+    /// The slots through which pins from a longer retention last, by each peer's word, and by an honest one's.
+    prolonged: BTreeMap<PeerId, Slots>,
+    vouched: Slots,
+    witness_at: Time,
+    /// This node's own word, as every link has been told it.
+    told: Slots,
 }
 
 /// The earliest slot whose set outlasts the promise for a block of `slot`.
@@ -74,10 +84,59 @@ impl Keeper {
 
     pub(super) fn tick_admission(&mut self, cx: &mut Cx) {
         self.admission.member_in.retain(|&peer, _| cx.is_live(peer));
+        self.tick_prolonged(cx);
         if cx.now >= self.admission.ask_at && !cx.is_follower() && lacks_set_of(cx, cx.frontier()) {
             let peers = Vec::from_iter(cx.live_peers());
             self.admission.ask_at = cx.now + ASK_EVERY;
             peers.into_iter().for_each(|peer| _ = cx.request(peer, Repair::AskMember));
+        }
+    }
+
+    /// The slots through which validators' pins from a longer retention last.
+    pub(super) fn prolonged_pins(&mut self, cx: &Cx) -> Slots {
+        if self.admission.vouched.end <= self.ledger.retention.confirmed() {
+            self.admission.vouched = Slots::NONE;
+        }
+        let Slots { start, end } = self.admission.vouched;
+        let longest = cx.members.calendar().before(cx.members.slot(), *Config::RETENTIONS.end());
+        self.records
+            .prolonged(&self.ledger.retention)
+            .join(Slots { start: start.max(longest), end })
+    }
+
+    fn tick_prolonged(&mut self, cx: &mut Cx) {
+        let (slots, state) = (self.prolonged_pins(cx), &mut self.admission);
+        if !state.vouched.is_empty() && cx.now >= state.witness_at {
+            state.witness_at = cx.now + ASK_EVERY;
+            self.records.witness(cx.now, state.vouched, &self.ledger.retention);
+        }
+        // A word that reaches further than this one does no harm.
+        if state.told.join(slots) != state.told || slots.is_empty() {
+            state.told = slots;
+            cx.links.all.iter().for_each(|link| self.tell_prolonged(cx, link.peer));
+        }
+    }
+
+    /// A new link is told before any list, so a new disk knows before it is ready.
+    pub(super) fn tell_prolonged(&self, cx: &mut Cx, peer: PeerId) {
+        let slots = self.admission.told;
+        if !slots.is_empty() && validator_key(cx, peer).is_some() {
+            cx.send(peer, Repair::Prolonged { slots });
+        }
+    }
+
+    pub(super) fn on_prolonged(&mut self, cx: &mut Cx, peer: PeerId, slots: Slots) {
+        let state = &mut self.admission;
+        if validator_key(cx, peer).is_none() || state.prolonged.insert(peer, slots) == Some(slots) {
+            return;
+        }
+        state.prolonged.retain(|&peer, _| cx.members.admits(peer));
+        let (epoch, words) = (cx.quorum.epoch(), || state.prolonged.iter());
+        let start = quorum::honest_max(epoch, words().map(|(&peer, it)| (peer, Reverse(it.start))));
+        let end = quorum::honest_max(epoch, words().map(|(&peer, it)| (peer, it.end)));
+        if let Some((Reverse(start), end)) = start.zip(end) {
+            state.vouched = state.vouched.join(Slots { start, end });
+            self.keep_sets(cx);
         }
     }
 

@@ -55,7 +55,7 @@ pub(super) struct Expiry {
     unread: Unread,
     swept_at: Time,
     /// The last `Output::Sets`, with the number of epochs then.
-    sets: Option<(Slot, Option<Slot>, usize)>,
+    sets: Option<(Slot, [Option<Slot>; 2], usize)>,
 }
 
 impl Expiry {
@@ -201,7 +201,8 @@ impl Keeper {
         }
     }
 
-    fn keep_sets(&mut self, cx: &mut Cx) {
+    pub(super) fn keep_sets(&mut self, cx: &mut Cx) {
+        let pins = self.prolonged_pins(cx);
         let (now, calendar, retention) = (cx.now, cx.members.calendar(), &self.ledger.retention);
         // A claim keeps its own set, so the others need not wait for peers to confirm the slot.
         let oldest = calendar.oldest(retention.slot());
@@ -229,15 +230,16 @@ impl Keeper {
             outrun = Some(outlived.fold(first, Slot::min));
         }
         // A leaver may still owe what it confirmed under a longer retention.
-        let prolonged = [self.ledger.first_prolonged(now), self.records.first_prolonged];
-        let outrun =
-            prolonged.into_iter().flatten().filter(|&slot| slot < oldest).chain(outrun).min();
+        let prolonged =
+            [self.ledger.first_prolonged(now), (!pins.is_empty()).then_some(pins.start)];
+        let prolonged = prolonged.into_iter().flatten().filter(|&slot| slot < oldest).min();
+        let outrun = prolonged.into_iter().chain(outrun).min();
         let held = held.min(outrun.unwrap_or(held));
-        let sets = Some((held, outrun, cx.members.epochs().len()));
+        let sets = Some((held, [outrun, prolonged], cx.members.epochs().len()));
         if std::mem::replace(&mut self.expiry.sets, sets) != sets
             || cx.members.has_epoch_before(held.max(cx.members.first_with_room()))
         {
-            cx.outputs.push_back(Output::Sets { held, outrun });
+            cx.outputs.push_back(Output::Sets { held, outrun, prolonged });
         }
     }
 }

@@ -160,6 +160,7 @@ impl Keeper {
         match report {
             Report::LinkUp(peer) => {
                 self.end_letters(cx, *peer);
+                self.tell_prolonged(cx, *peer);
                 self.on_link_up(cx, *peer);
             }
             Report::LinkDown(peer) => {
@@ -243,6 +244,8 @@ impl Keeper {
             Repair::Member { slot } => self.on_member(cx, peer, *slot),
             Repair::AskSurvey { nonce } => self.on_ask_survey(cx, peer, *nonce),
             Repair::Surveyed { nonce, headers } => self.on_surveyed(cx, peer, *nonce, &headers.0),
+            Repair::Prolonged { slots } => self.on_prolonged(cx, peer, *slots),
+            Repair::Part { nonce, root, chunks } => self.on_part(peer, *nonce, *root, chunks),
             Repair::Check { root } => self.on_check(cx, peer, *root),
             Repair::Holds { root, seen_in } => self.on_holds(cx, peer, *root, *seen_in),
             Repair::Offer { nonce, blocks } => self.on_offer(cx, peer, *nonce, &blocks.0),

@@ -4,13 +4,15 @@
 //! back from its disk, for the term that it will really keep, and only if validators will admit it for that term.
 //! An emptied node hears of a block only by its header, so this node first looks for that in the drainer's list.
 
+mod parts;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use swell_codec::{Commitment, Root};
 use swell_types::wire::List;
 use swell_types::wire::repair::{ROOTS_PER_MESSAGE, Repair, confirmation};
-use swell_types::{Claim, ClaimKey, PeerId, PublicKey, Term, Time};
+use swell_types::{Claim, ClaimKey, IndexSet, PeerId, PublicKey, Term, Time};
 
 use super::admission::is_admitted_for;
 use super::challenges::Challenge;
@@ -55,6 +57,8 @@ struct Drainer {
     /// The roots of which the disk has lost something, until the peer has been told.
     lost: BTreeSet<Root>,
     challenges: BTreeMap<Root, Challenge>,
+    /// The peer's chunks of the blocks of which it has only [a part](parts).
+    parts: BTreeMap<Root, IndexSet>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -64,6 +68,8 @@ pub(super) struct Takeovers {
     current: Option<Offer>,
     last_served: Option<PeerId>,
     spent_bytes: u64,
+    /// When this node next names its own parts.
+    name_at: Time,
 }
 
 impl Takeovers {
@@ -77,7 +83,10 @@ impl Takeovers {
 
     /// A root has left the ledger.
     pub fn forget(&mut self, root: Root) {
-        self.drainers.values_mut().for_each(|it| _ = it.challenges.remove(&root));
+        for drainer in self.drainers.values_mut() {
+            drainer.challenges.remove(&root);
+            drainer.parts.remove(&root);
+        }
     }
 
     pub fn on_lost(&mut self, root: Root) {
@@ -272,6 +281,7 @@ impl Keeper {
 
     pub(super) fn tick_takeovers(&mut self, cx: &mut Cx) {
         self.takeovers.spent_bytes = self.takeovers.spent_bytes.saturating_sub(BYTES_PER_TICK);
+        self.name_parts(cx);
         self.read_offered(cx);
     }
 
@@ -284,8 +294,9 @@ impl Keeper {
                 && offer.reading.iter().map(|it| it.2).sum::<u64>() < READING_BYTES
                 && let Some((root, term)) = offer.unread.pop()
             {
-                let Some(entry) = self.ledger.get(root).filter(|it| it.held().len() >= it.k())
-                else {
+                let has_enough =
+                    |it: &&Entry| it.held().len() >= it.k() || self.has_part_of(offer.peer, it);
+                let Some(entry) = self.ledger.get(root).filter(has_enough) else {
                     self.end_pending(offer.peer, root);
                     continue;
                 };
@@ -333,10 +344,13 @@ impl Keeper {
                 Some(_) => synced().any(|it| it.lease.claim.signed().is_some()),
                 None => !self.may_lack_header(cx, peer, entry),
             };
+            let has_part = self.has_part_of(peer, entry);
             self.may_take_over(cx, term)
                 && has_any_header
-                && self.servable(root).len() >= entry.k()
-                && synced().any(|it| it.can_rebuild() && self.covers(cx, peer, it.lease, term))
+                && (has_part || self.servable(root).len() >= entry.k())
+                && synced().any(|it| {
+                    (has_part || it.can_rebuild()) && self.covers(cx, peer, it.lease, term)
+                })
         })
     }
 

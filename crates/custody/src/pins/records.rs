@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use swell_codec::Root;
+use swell_types::wire::repair::Slots;
 use swell_types::{Membership, PinRecord, PublicKey, Slot, Term, Time};
 
 use super::place;
@@ -28,7 +29,7 @@ struct Kept {
     slot: Slot,
     /// By so many slots the record's retention exceeds the present one.
     extra_slots: u64,
-    /// True if this node had as long a retention when the record came, so that it is no liar's invention.
+    /// True if this node or an honest peer had as long a retention when such a record came, so that it is no liar's invention.
     is_witnessed: bool,
     owed_until: Time,
 }
@@ -38,8 +39,14 @@ impl Kept {
         self.slot.saturating_add(self.extra_slots)
     }
 
-    fn prolonged_slot(&self) -> Option<Slot> {
-        (self.is_witnessed && self.extra_slots > 0).then_some(self.slot)
+    /// The slots in which the pin is kept.
+    fn lifetime(&self, retention: &Retention) -> Slots {
+        let calendar = retention.calendar();
+        Slots { start: self.slot, end: calendar.after(self.owed_slot(), calendar.kept() + 1) }
+    }
+
+    fn is_prolonged(&self) -> bool {
+        self.is_witnessed && self.extra_slots > 0
     }
 
     fn is_in_force(&self, now: Time, retention: &Retention) -> bool {
@@ -69,8 +76,8 @@ pub struct Records {
     owners: BTreeMap<PublicKey, Owner>,
     count: usize,
     latest_slot: Slot,
-    /// The first slot of a witnessed record from a longer retention.
-    pub first_prolonged: Option<Slot>,
+    /// The value of [`prolonged`](Self::prolonged), unless it may have changed.
+    prolonged: Option<Slots>,
     rewrite_at: Option<Time>,
     /// The records that were appended since the log was last replaced.
     appended: usize,
@@ -87,6 +94,32 @@ impl Records {
     /// A record that has just come, as it is inserted and stored.
     pub fn to_keep(record: PinRecord, retention: &Retention) -> PinRecord {
         with_mark(record, !retention.is_outlasted_by(Left::of(record.term)))
+    }
+
+    /// An honest peer has witnessed records that last through these slots. Those within them ask for no more.
+    pub fn witness(&mut self, now: Time, slots: Slots, retention: &Retention) {
+        let all = self.owners.values_mut().flat_map(|owner| owner.records.values_mut());
+        let mut has_changed = false;
+        for kept in all.filter(|it| !it.is_witnessed && slots.join(it.lifetime(retention)) == slots)
+        {
+            (kept.is_witnessed, has_changed) = (true, true);
+        }
+        if has_changed {
+            self.prolonged = None;
+            self.rewrite_by(now);
+        }
+    }
+
+    /// The slots through which the witnessed records from a longer retention last. Those that begin after the first
+    /// has ended are left out until then, since a false slot must not join the two.
+    pub fn prolonged(&mut self, retention: &Retention) -> Slots {
+        *self.prolonged.get_or_insert_with(|| {
+            let all = self.owners.values().flat_map(|owner| owner.records.values());
+            let lifetimes =
+                all.filter(|kept| kept.is_prolonged()).map(|kept| kept.lifetime(retention));
+            let first = lifetimes.clone().min_by_key(|it| it.start).unwrap_or(Slots::NONE);
+            lifetimes.filter(|it| it.meets(first)).fold(first, Slots::join)
+        })
     }
 
     pub fn new(own_key: PublicKey) -> Self {
@@ -127,7 +160,7 @@ impl Records {
                 is_witnessed || (kept.is_witnessed && kept.owed_slot() == new.owed_slot());
             *kept = Kept { is_witnessed, owed_until: kept.owed_until, ..new };
         }
-        self.first_prolonged = self.first_prolonged.into_iter().chain(kept.prolonged_slot()).min();
+        self.prolonged.take_if(|_| kept.is_prolonged());
         list.set(place(&kept.record), kept.is_in_force(now, retention));
         self.latest_slot = self.latest_slot.max(slot);
         self.appended += 1;
@@ -192,7 +225,7 @@ impl Records {
     pub fn limit_slots(&mut self, last: Slot) {
         let all = self.owners.values_mut().flat_map(|owner| owner.records.values_mut());
         all.for_each(|kept| kept.slot = kept.slot.min(last));
-        self.latest_slot = self.latest_slot.min(last);
+        (self.latest_slot, self.prolonged) = (self.latest_slot.min(last), None);
     }
 
     /// Has the log replaced at this time at the latest, if there are records.
@@ -231,8 +264,7 @@ impl Records {
             // Without its numbers, an owner's next record would look like a gap.
             !owner.records.is_empty() || members.find(&key).is_some()
         });
-        let all = self.owners.values().flat_map(|owner| owner.records.values());
-        self.first_prolonged = all.filter_map(Kept::prolonged_slot).min();
+        self.prolonged = None;
         (self.count, self.appended, self.rewrite_at) = (records.len(), 0, None);
         self.rewrite_by(now + retention.kept() / REWRITES_PER_RETENTION);
         Some(DiskJob::Pins { records, is_all: true })

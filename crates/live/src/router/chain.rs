@@ -59,6 +59,11 @@ impl Live {
         true
     }
 
+    /// Has the next [`keep_sets`](Self::keep_sets) leave room for the sets that a longer retention needs, from this slot on.
+    pub fn set_prolonged(&mut self, slot: Option<Slot>) {
+        self.peers.members.set_prolonged(slot);
+    }
+
     /// Forgets the validator sets and the proposers from before slot `held`. The sets from `outrun` on still admit
     /// their validators, though their slots have expired. The links of all others are closed.
     pub fn keep_sets(&mut self, now: Time, held: Slot, outrun: Option<Slot>) {

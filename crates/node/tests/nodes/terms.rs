@@ -154,3 +154,31 @@ async fn a_slot_whose_blocks_repair_no_longer_takes_has_expired() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leaver_of_many_sets_ago_gives_its_supply_after_the_retention_is_lowered() {
+    let cluster = Cluster::new(3);
+    let start = |retained| {
+        [0, 1, 2].map(|index| cluster.builder(index).retained_slots(retained).start().unwrap())
+    };
+    let nodes = start(1000);
+    advance(&nodes, 1).await;
+    ready(&nodes).await;
+    let root = nodes[2].supply(block(1, 5000)).await.unwrap();
+    // The pin gets its slot from a poll.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    for slot in 2..420 {
+        for node in &nodes {
+            node.set_validators(Cluster::set(slot + 5, &cluster.validators[..2])).await.unwrap();
+        }
+        advance(&nodes, slot).await;
+    }
+    for node in &nodes {
+        node.shutdown().await;
+    }
+    let nodes = start(100);
+    advance(&nodes, 420).await;
+    ready(&nodes[..2]).await;
+    let get = async || nodes[0].get(root, std::time::Duration::from_secs(1)).await;
+    eventually(async || matches!(get().await, Ok(Outcome::Available(_)))).await;
+}

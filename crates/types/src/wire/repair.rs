@@ -252,6 +252,11 @@ wire_enum! {
         23 => AskMember,
         /// The answer, if it is yes: the receiver is in the sender's set for this live slot.
         24 => Member { slot: Slot },
+        /// Validators have pins from a longer retention than the sender has now. None counts from before the first of
+        /// these slots, and all end within them.
+        25 => Prolonged { slots: Slots },
+        /// The sender has only these chunks of a block that it offers. They are enough for a `Confirm`.
+        26 => Part { nonce: [u8; 16], root: Root, chunks: crate::IndexSet },
         /// The sender cannot reach a quorum, and asks the receiver to read one's lists afresh.
         30 => AskSurvey { nonce: u64 },
         /// The answer, once it has. It has some recent headers that the sender has heard of, and does not list yet.

@@ -110,6 +110,8 @@ fn repairs(header: Header) -> Vec<(&'static str, Control)> {
         ("Repair::Member", Repair::Member { slot: 7 }),
         ("Repair::AskSurvey", Repair::AskSurvey { nonce: 9 }),
         ("Repair::Surveyed", Repair::Surveyed { nonce: 9, headers: List(vec![header]) }),
+        ("Repair::Prolonged", Repair::Prolonged { slots: Slots { start: 7, end: 1012 } }),
+        ("Repair::Part", Repair::Part { nonce, root, chunks: (2..5).into() }),
         ("Repair::Check", Repair::Check { root }),
         ("Repair::Holds", Repair::Holds { root, seen_in: Some(7) }),
         ("Repair::Offer", Repair::Offer { nonce, blocks: List(vec![(header.commitment, term)]) }),

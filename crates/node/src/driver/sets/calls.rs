@@ -225,10 +225,14 @@ impl Driver {
         self.sets.save(self.addresses.unexpired(), self.addresses.epochs())
     }
 
-    /// A start reads only some of the sets that have no retained slot. Peers name those that are still owed.
+    /// A start reads only some of the sets that have no retained slot. Peers name those that are still owed,
+    /// and custody those of a longer retention.
     fn outrun_sets_to_read(&self) -> impl Iterator<Item = Slot> {
         let members = self.swarm().live().members();
-        let named = members.lacked_past().into_iter();
+        let prolonged = members
+            .prolonged()
+            .map(|slot| [self.sets.begun_by(slot).unwrap_or(0), members.oldest_slot().max(slot)]);
+        let named = prolonged.into_iter().chain(members.lacked_past());
         let named = named.flat_map(|[first, last]| self.sets.sequence.range(first..=last).rev());
         let sound = named.filter(|it| *it.1 == State::Sound).map(|it| *it.0);
         let first_held = self.sets.begun_by(members.held_from()).unwrap_or(0);

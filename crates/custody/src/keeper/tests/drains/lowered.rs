@@ -164,17 +164,35 @@ fn a_leaver_is_admitted_while_it_owes_an_earlier_supply() {
 }
 
 #[test]
-#[should_panic(expected = "nothing shows that the leaver owes a block")]
-fn known_issue_k18_a_new_disk_admits_a_leaver_that_owes_an_earlier_supply() {
+fn new_disks_admit_a_leaver_that_owes_an_earlier_supply() {
     let mut net = Net::new(4, 0, long);
     net.replace_sets(&[(0, 0..4), (20, 0..3)], false);
     supplied(&mut net, [3]);
     lower(&mut net, only_slots_count);
     live(&mut net, 200);
-    net.wipe(0);
-    net.wait_until_ready(0);
-    net.run(30);
-    assert!(net.nodes[0].admits_from.is_some(), "nothing shows that the leaver owes a block");
+    for node in 0..3 {
+        net.wipe(node);
+        net.wait_until_ready(node);
+        assert_eq!(net.nodes[node].admits_from, Some(1), "node {node}");
+    }
+    net.run(10);
+    (0..4).for_each(|node| net.stop(node));
+    (0..3).for_each(|node| net.start(node));
+    live(&mut net, 1790);
+    assert!(net.nodes[..3].iter().all(|node| node.admits_from == Some(1)));
+    live(&mut net, 250);
+    assert!(net.nodes[..3].iter().all(|node| node.admits_from.is_none()));
+}
+
+#[test]
+fn one_validators_word_keeps_no_leaver_admitted() {
+    let mut net = Net::new(5, 0, only_slots_count);
+    net.replace_sets(&[(0, 0..5), (20, 0..4)], false);
+    live(&mut net, 200);
+    let slots = swell_types::wire::repair::Slots { start: 1, end: 5000 };
+    [3, 4].into_iter().for_each(|liar| net.send(liar, 0, Repair::Prolonged { slots }));
+    net.run(5);
+    assert_eq!(net.nodes[0].admits_from, None);
 }
 
 #[test]
@@ -260,4 +278,24 @@ fn a_block_comes_back_if_its_term_is_shown_only_after_it_was_deleted() {
     assert!(!lists(&net, 1, root), "one peer's word is not enough");
     net.nodes[3].is_cut_off = false;
     assert!(net.run_until(60, |net| lists(net, 1, root)) && keeps_long(&net, 1, root));
+}
+
+/// The peers' word is only in memory until the leaver has sent its records again.
+#[test]
+#[should_panic(expected = "nothing shows that the leaver owes a block")]
+fn known_issue_k18_disks_that_are_replaced_while_a_leaver_is_down_admit_it_after_a_restart() {
+    let mut net = Net::new(4, 0, long);
+    net.replace_sets(&[(0, 0..4), (20, 0..3)], false);
+    supplied(&mut net, [3]);
+    lower(&mut net, only_slots_count);
+    live(&mut net, 200);
+    net.stop(3);
+    for node in 0..3 {
+        net.wipe(node);
+        net.wait_until_ready(node);
+    }
+    (0..3).for_each(|node| net.stop(node));
+    (0..3).for_each(|node| net.start(node));
+    net.run(30);
+    assert!(net.nodes[0].admits_from.is_some(), "nothing shows that the leaver owes a block");
 }

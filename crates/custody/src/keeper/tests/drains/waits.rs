@@ -153,15 +153,46 @@ fn refusals_give_a_slot_to_the_pin_of_a_leaver_that_drains() {
     }
 }
 
+/// The last validator has three chunks of a block, whose rest only a validator that is down can have.
+fn half_sent(count: usize, hidden: usize) -> (Net, Root) {
+    let (mut net, node) = (Net::new(count, hidden, by_default), count - 1);
+    let root = published(&mut net, [node]);
+    [0, node].into_iter().for_each(|node| net.stop(node));
+    net.nodes[node].disk.roots.get_mut(&root).unwrap().0 = (0..3).into();
+    net.start(node);
+    (net, root)
+}
+
+/// The live path hands over what these nodes' fetches have brought.
+fn bring(net: &mut Net, root: Root, chunks: u32, nodes: std::ops::Range<usize>) {
+    for node in nodes {
+        let pieces = (0..chunks).map(|index| net.blocks[&root].chunk(index)).collect();
+        net.report(node, Report::Chunks(net.commitment(root), pieces));
+    }
+}
+
 #[test]
-#[should_panic(expected = "it may have the rest")]
-fn known_issue_half_sent_a_drain_hands_over_a_part_while_a_validator_is_down() {
-    let mut net = Net::new(9, 0, by_default);
-    let root = published(&mut net, [1]);
-    (1..3).for_each(|node| net.stop(node));
-    net.nodes[1].disk.roots.get_mut(&root).unwrap().0 = (0..3).into();
-    net.start(1);
-    assert!(drains(&mut net, 1), "it may have the rest");
+fn a_drain_hands_over_a_part_while_a_validator_is_down() {
+    let (mut net, root) = half_sent(9, 0);
+    assert!(!drains(&mut net, 8));
+    bring(&mut net, root, 2, 1..8);
+    bring(&mut net, root, 3, 1..4);
+    assert!(!drains(&mut net, 8));
+    bring(&mut net, root, 3, 4..5);
+    assert!(drains(&mut net, 8));
+    net.nodes[4].stalled_jobs = Some(Vec::new());
+    net.delete_directory(4);
+    net.run(1);
+    assert!(!net.keeper(8).is_safe_to_wipe());
+}
+
+#[test]
+#[should_panic(expected = "no letter names a part")]
+fn known_issue_half_sent_a_drain_hands_over_a_part_by_letter() {
+    let (mut net, root) = half_sent(5, 3);
+    drains(&mut net, 4);
+    bring(&mut net, root, 3, 1..4);
+    assert!(drains(&mut net, 4), "no letter names a part");
 }
 
 #[test]
