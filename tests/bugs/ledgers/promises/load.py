@@ -179,7 +179,7 @@ class Soak(Rig):
 
     async def watch(self, host):
         for count in itertools.count():
-            await sleep(0.2)
+            await sleep(max(0.2, c.n / 100))
             if host.up and not host.paused:
                 if host.process.poll() is not None:
                     self.note("died", h=host.i, exit=host.process.poll())
@@ -328,6 +328,7 @@ class Soak(Rig):
             await self.read(host, slot, r.choice(keys))
 
     async def chain(self):
+        self.slot = self.clock_slot() if c.mode == "clock" else 0
         while not self.over:
             if c.mode == "clock":
                 await until(lambda: self.clock_slot() > self.slot, 60)
