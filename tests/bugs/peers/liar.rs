@@ -1473,7 +1473,12 @@ fn fuzz(g: &mut Gang, a: &[String]) {
         let some_slot = || any![None, Some(slot())];
         let slots = || any![Slots::NONE, Slots::ALL, Slots { start: slot(), end: slot() }];
         let holder = || recent!(processes);
-        let taken = || Taken { until: some_slot(), early_in: some_slot(), lost_in: some_slot() };
+        let taken = || Taken {
+            until: some_slot(),
+            heights: some_slot(),
+            early_in: some_slot(),
+            lost_in: some_slot(),
+        };
         let rival =
             || any![Rival::None, Rival::Replaced, Rival::Stopped, Rival::Votes, Rival::Lease];
         let past = || Past {
@@ -1910,13 +1915,21 @@ fn fuzz(g: &mut Gang, a: &[String]) {
                                 with_leavers: List(
                                     (0..below(17)).map(|_| (slot(), slot())).collect()
                                 ),
-                                withdrawn: List((0..below(33)).map(|_| slot()).collect()),
+                                withdrawn: List(
+                                    (0..below(17))
+                                        .map(|_| (slot(), any![epoch.fingerprint(), num()]))
+                                        .collect()
+                                ),
                             }
                         }
                     ]),
                     61 => control(any![
                         Repair::AskMember,
                         Repair::Member { slot: slot() },
+                        Repair::Prolonged { slots: slots() },
+                        Repair::Part { nonce: recent!(nonces), root: root(), chunks: set() },
+                        Repair::AskSurvey { nonce: num() },
+                        Repair::Surveyed { nonce: num(), headers: List(vec![header()]) },
                         Repair::Challenge { root: root(), chunks: set() },
                         Repair::Shown { root: root(), digest: [0; 32] },
                         Repair::CompareVia {
