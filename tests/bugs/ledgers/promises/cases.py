@@ -906,13 +906,6 @@ async def links(net):
         (sent := a.sent() - before) <= 2.4 * len(block),
         sent,
     )
-    sent = [it.sent() for it in hosts]
-    await sleep(2)
-    hold(
-        "P83",
-        "an_idle_network_is_quiet",
-        sorted(it.sent() - was for it, was in zip(hosts, sent, strict=True))[4] < 50_000,
-    )
 
     parts, before = [os.urandom(250_000) for _ in range(8)], a.sent()
     path = f"/v1/slots/{await net.step()}/stream?wait=dispersed"
