@@ -105,6 +105,12 @@ impl Swarm {
     fn on_custody_output(&mut self, output: custody::Output) {
         let now = self.now;
         let output = match output {
+            // The key's holder may be among a quorum that denies the block.
+            custody::Output::Live(Command::Receipt(_))
+                if self.signer.awaits_key(now, self.live.members()) =>
+            {
+                return;
+            }
             custody::Output::Live(command) => {
                 match &command {
                     Command::Header { header, .. } => {

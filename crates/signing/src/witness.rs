@@ -105,7 +105,16 @@ impl Witness {
         }
     }
 
-    fn answer(&self, cx: &mut Cx, peer: PeerId, nonce: [u8; 16], terms: Terms) {
+    fn answer(&mut self, cx: &mut Cx, peer: PeerId, nonce: [u8; 16], terms: Terms) {
+        // A grant makes the asker ready, so its vote must not begin in a later slot.
+        let is_told = !cx.members.follows_clock() && !is_guessed(cx.members);
+        if is_told
+            && matches!(terms, Terms::Granted { .. })
+            && self.grantor.begin_vote(peer)
+            && nonce != VOTE_NONCE
+        {
+            self.answer(cx, peer, VOTE_NONCE, terms);
+        }
         // Before its restart, this node may have given a twin later slots than the one that it guesses.
         let is_too_early = nonce == VOTE_NONCE && is_guessed(cx.members);
         if let Some(subject) = cx.members.key_of(peer).filter(|_| !is_too_early) {

@@ -77,6 +77,8 @@ struct Asker {
     since: Time,
     /// True once it has been told of a grant on this link.
     is_granted: bool,
+    /// True once it has been given a vote for a told slot.
+    has_vote: bool,
     /// True once it has been sent its key's last release.
     has_release: bool,
     /// True if it or an ancestor was the holder before this link.
@@ -140,6 +142,7 @@ impl Grantor {
             claim: claim.clone(),
             since: cx.now,
             is_granted: false,
+            has_vote: false,
             has_release: false,
             was_holder: self.grants.get(&key).is_some_and(|it| {
                 it.holder == claim.holder || claim.ancestors.0.contains(&(it.holder.process, true))
@@ -194,6 +197,12 @@ impl Grantor {
             return None;
         }
         Some(terms)
+    }
+
+    /// True once for each link whose process needs votes.
+    pub fn begin_vote(&mut self, peer: PeerId) -> bool {
+        let asker = self.askers.get_mut(&peer).filter(|it| it.claim.needs_votes);
+        asker.is_some_and(|it| !std::mem::replace(&mut it.has_vote, true))
     }
 
     /// The questions that need wait no longer.

@@ -260,3 +260,25 @@ fn nothing_is_signed_in_a_set_that_peers_have_and_this_node_lacks() {
         .set_standing(Standing { unknown_set_from: Some(11), ..Standing::default() });
     assert!(net.signs(10) && !net.signs(11));
 }
+
+#[test]
+fn a_spare_that_is_ready_after_its_voters_slow_syncs_keeps_the_next_told_slot() {
+    for quarters in 0..12 {
+        let (mut net, spare) = pair(4, 4, false);
+        (1..4).for_each(|index| net.nodes[index].is_stalled = true);
+        take_over(&mut net, spare, 1..4);
+        net.run(0.25 * f64::from(quarters));
+        for index in 1..4 {
+            let Node { signer, members, is_stalled, .. } = &mut net.nodes[index];
+            *is_stalled = false;
+            signer.on_grant_news(net.now, members, &GrantNews::Saved);
+            net.deliver(index);
+        }
+        while !net.nodes[0].is_ready(net.now) {
+            net.run(0.25);
+        }
+        net.begin(14);
+        net.run(4.0);
+        assert!(net.signs(14), "{quarters}");
+    }
+}
