@@ -28,6 +28,7 @@ Tests: `known_issue_untold_supply_…`, and `a_pin_counts_from_the_slot_of_a_lea
 ## Available on a full disk, and then lost
 
 A node with a full disk and bounded memory can hold only so many blocks. It must either stop saying *available*, or let some of those blocks go.
+In one history the other holders keep the blocks, and in the other they all lose them a minute later. Until then the node gets the same inputs. In the first it must give every verdict, and to be safe in the second it would have to keep them all.
 
 We tried the first, by never letting a block leave the buffer. In the network of state machines the node then gave 5 verdicts of 12, and no more. That breaks the promise that every live validator gets each block, so we undid it.
 A block still goes only once enough peers have synced it, and the node fetches it again when its disk works. It is lost only if they all lose it.
@@ -47,4 +48,4 @@ Tests: `known_issue_upgrade_retention_…`.
 Neither loses anything, and both end when the blocks expire.
 
 - **A half-sent block behind NAT, while a validator is down.** That validator may have the other chunks, so this node's may be needed. [Linked peers take them over](bugs/bug-C141-a-half-sent-block-stalls-a-drain.md), but a relay passes on only whole blocks. Test: `known_issue_half_sent_a_drain_…`.
-- **Over about a thousand of the largest blocks, on one key's word.** A peer cannot tell such a drain from a liar who fills its disk, so some limit must refuse it. Test: `known_issue_gathered_…`.
+- **Over about a thousand of the largest blocks, on one key's word.** A peer cannot tell such a drain from a liar who fills its disk, so some limit must refuse it. We tried exempting the blocks whose pins over a third of the stake has recorded. That ends the drain of the test. But a liar then spreads its junk over two honest nodes, adds its own records, and has a third take all 2,000 blocks, where the limit is 1,010. With more validators there is no bound, so we undid it. Test: `known_issue_gathered_…`.

@@ -35,7 +35,7 @@ pub(super) struct Admission {
 }
 
 /// The earliest slot whose set outlasts the promise for a block of `slot`.
-fn lasting_from(cx: &Cx, slot: Slot) -> Slot {
+pub(super) fn lasting_from(cx: &Cx, slot: Slot) -> Slot {
     let calendar = cx.members.calendar();
     calendar.before(slot, calendar.kept() - calendar.retained())
 }

@@ -8,6 +8,7 @@ use swell_types::{BlockId, Config, Membership, Slot, Time};
 
 pub(super) use self::terms::is_term_over;
 use super::Keeper;
+use super::admission::lasting_from;
 use crate::cx::{Cx, Env};
 use crate::ledger::{Blocks, OnDisk};
 use crate::{DiskJob, Output};
@@ -232,7 +233,8 @@ impl Keeper {
         // A leaver may still owe what it confirmed under a longer retention.
         let prolonged =
             [self.ledger.first_prolonged(now), (!pins.is_empty()).then_some(pins.start)];
-        let prolonged = prolonged.into_iter().flatten().filter(|&slot| slot < oldest).min();
+        let prolonged = prolonged.into_iter().flatten().map(|slot| lasting_from(cx, slot));
+        let prolonged = prolonged.filter(|&slot| slot < oldest).min();
         let outrun = prolonged.into_iter().chain(outrun).min();
         let held = held.min(outrun.unwrap_or(held));
         let sets = Some((held, [outrun, prolonged], cx.members.epochs().len()));

@@ -158,7 +158,7 @@ fn a_leaver_is_admitted_while_it_owes_an_earlier_supply() {
     supplied(&mut net, [3]);
     lower(&mut net, only_slots_count);
     live(&mut net, 200);
-    assert!(net.nodes.iter().all(|node| node.admits_from == Some(1)));
+    assert!(net.nodes.iter().all(|node| node.admits_from == Some(0)));
     live(&mut net, 2000);
     assert!(net.nodes[..3].iter().all(|node| node.admits_from.is_none()));
 }
@@ -173,13 +173,13 @@ fn new_disks_admit_a_leaver_that_owes_an_earlier_supply() {
     for node in 0..3 {
         net.wipe(node);
         net.wait_until_ready(node);
-        assert_eq!(net.nodes[node].admits_from, Some(1), "node {node}");
+        assert_eq!(net.nodes[node].admits_from, Some(0), "node {node}");
     }
     net.run(10);
     (0..4).for_each(|node| net.stop(node));
     (0..3).for_each(|node| net.start(node));
     live(&mut net, 1790);
-    assert!(net.nodes[..3].iter().all(|node| node.admits_from == Some(1)));
+    assert!(net.nodes[..3].iter().all(|node| node.admits_from == Some(0)));
     live(&mut net, 250);
     assert!(net.nodes[..3].iter().all(|node| node.admits_from.is_none()));
 }
@@ -298,4 +298,15 @@ fn known_issue_k18_disks_that_are_replaced_while_a_leaver_is_down_admit_it_after
     (0..3).for_each(|node| net.start(node));
     net.run(30);
     assert!(net.nodes[0].admits_from.is_some(), "nothing shows that the leaver owes a block");
+}
+
+#[test]
+fn a_leaver_is_admitted_for_an_earlier_supply_from_just_after_its_set() {
+    let mut net = Net::new(4, 0, long);
+    net.replace_sets(&[(0, 0..4), (20, 0..3)], false);
+    net.advance(22);
+    supplied(&mut net, [3]);
+    lower(&mut net, only_slots_count);
+    live(&mut net, 200);
+    assert!(net.nodes.iter().all(|node| node.admits_from.is_some_and(|slot| slot < 20)));
 }
