@@ -1,0 +1,9 @@
+# W201: a backup from mid-stream says that the slot has no block (open)
+
+**Found by** the test of the changes to signing.
+
+**How it showed.** A proposer's files were copied while its stream was open. It finished the block in a partition, and was restored from the copy on the other side. Readers were told *abandoned*, and the block later got a certificate.
+
+**Cause.** The copy's guard has the stream's mark and no root. `Signer::pass` gives the key's word for that slot, even if it knows that the disk is a copy.
+
+**Test.** `tests/bugs/run W201`.
