@@ -1,0 +1,9 @@
+# C151: a first start that fails halts a new chain (open)
+
+**Found by** the test of the changes to signing.
+
+**How it showed.** Three of four validators launched a chain with rounds. One had first been started while its port was taken. The other two signed no round of the first height. On a running chain, a wiped node's failed start cost a restarted peer three told slots. It came with the fix of S37.
+
+**Cause.** `Builder::start` writes the identity before it binds. The next process finds a used disk with no file of grants, and `Witness::infer_role` takes that for a spare's.
+
+**Test.** `tests/bugs/run C151`.
