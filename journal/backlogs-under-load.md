@@ -45,3 +45,13 @@ Some nodes underrate their downlinks by a seventh, but the slowest receivers wer
 | M38 | Its seed 34 passed after unrelated changes, and is now a required scenario. Of 32 seeds only 38 failed, which is now the known issue's. The cause is not mended |
 | N-audit9 | `slow-links-among-eight` broke P2a on seven seeds of ten, and breaks it on eight, its own among them. The fast receiver's provider and entries have full uplinks. Earlier races, larger shares for fast lanes and a higher cost of load still left five to eight seeds of eight late |
 | M7, and the two restarted holders of X5 | The same. No change was aimed at them |
+
+## A second search
+
+Ten more scenarios had 12 to 16 validators at 20 to 55% load, with rolling restarts, pauses, cuts and up to four proposers. Seven kept every promise. One showed [M47](bugs/bug-M47-a-long-backlog-starts-all-at-once.md).
+
+| case | finding |
+|---|---|
+| a cut of 6 or 8 s at 40% load, in the other two | The slowest validators take 13 to 14 s. Their links are 85% full throughout, and old blocks get half of what live ones leave. No block is starved. Pacing their starts did not end it |
+| M5, in slots of 3 s | Margins took a fifth of each live block's bytes at the node that was behind. It now goes by the pause, and not by the slot. That gains 0 to 2.5 s of 25, and three seeds of eight still break P2a or P2c |
+| M24 | With the fix of [M45](bugs/bug-M45-a-follower-that-falls-behind-completes-few-blocks.md), its scenario keeps F2. Live blocks are still late |

@@ -7,7 +7,7 @@
 **Cause.** Random loss looks like a policer, so each two readings lowered the estimate to what had just been delivered. No train runs while turns are frequent.
 The search that [stands in for trains](bug-N-port5-a-brief-loss-starves-followers.md) began only if most pieces were old ones or seeds. Here relayed pieces filled the estimate, so no old piece was ever sent.
 
-**Fix.** An overload's loss ends once the link is offered less. So heavy loss that lasts 1.5 s with no queue is a *spell* (`capacity/spell.rs`). If the estimate fell in it, a startup begins as soon as it ends, in either direction.
+**Fix.** An overload's loss ends once the link is offered less. So heavy loss that lasts 1.5 s with no queue is a *spell* (`capacity/spell.rs`). If the uplink's estimate fell in it, a startup begins as soon as it ends. Doing so for a downlink too slowed a fetch beside TCP from 8.8 to 12.1 s.
 And a node that is always capped now searches whenever traffic of any kind fills an unchecked estimate. That covers shorter spells.
 
 **Tests.** `so_it_does_at_once_from_a_spell_of_random_loss_…`, `relayed_pieces_that_fill_the_estimate_…` and the script. The supply comes in 0.1 to 4.4 s.

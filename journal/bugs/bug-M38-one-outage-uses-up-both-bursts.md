@@ -16,3 +16,10 @@ A policer has no such queue, and a queue that drops a burst would delay them. Th
 
 **Still open.** Of seeds 17 to 40, four break P2c, exactly as before. On 18 and 19 the first burst is asked for only after 9 s.
 On 34 and 36 both bursts are used up without a lasting draw. Neither was traced further.
+
+**Two more defects,** traced on the seed of `faults/outages-spoil-the-only-bursts`, which is required again. In both, a burst had passed, and an outage then ended the draw and wasted it.
+
+- A draw waits out one silence of 500 ms. But it ended 500 ms after its burst had passed, so a silence that began a moment later was never waited for. One period of silence now counts.
+- A draw also ended if its link fell silent. It now ends only if the link goes.
+
+Test: `a_draw_waits_out_a_silence_…` for the first. That seed took 15.2 s, and takes 8.4 s. One seed of 20 still fails, and is now the known issue's. On a seed that was traced, the proposer refused for 3 s after the burst, while slow holders still said that they reach the asker.

@@ -7,7 +7,7 @@
 **The cause.** Margins are meant to fill idle links, but peers sent them to a node with a backlog too. They took up to a quarter of its link.
 And old blocks were paced to fill the pauses between live ones. In short slots a pause is over before a request is answered, so they got their least rate while a seventh of the link was idle.
 
-**The fix.** In slots of up to 2 s, such a node says that it is *behind*, in the lowest bit of its backlog. Providers then send it the least quota, and lane-mates copy only that much of its own lane.
+**The fix.** Where live blocks leave pauses of up to 2 s, such a node says that it is *behind*, in the lowest bit of its backlog. Providers then send it the least quota, and lane-mates copy only that much of its own lane.
 Overdue blocks get what a lasting load leaves on average, as long as live blocks keep their pace.
 
 **Tests.** `margins_do_not_take_the_link_…`, which now takes 10 s, and `a_lane_mate_with_a_limit_…`.

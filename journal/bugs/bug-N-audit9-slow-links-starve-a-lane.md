@@ -25,3 +25,14 @@ Neither fix touches that, and it has not been traced: `known-issues/N-audit9-a-f
 **Cost.** Among up to 11 validators, a path that carries under 0.9 Mbps is offered more than that, and loses the rest.
 
 **What failed.** Easing a limit on the word of a few packets, cutting no path while the downlink drops packets, and forgetting a proposer's limit after 1 s each left 1 or 2 late blocks of 120, where there were 2.
+
+**A later fix.** The routers here hold 50 ms, and grants aim at a queue of 55 ms. So the boost for dry lanes rose on full links, until grants came to 2.5 times the link. Downlinks dropped up to 18% of all datagrams, and the resends filled the uplinks.
+A full link now gets no boost once its router has overflowed with so short a queue. Test: `a_full_link_gets_no_boost_…`. `links/slow-links-among-eight` holds on its seed, and is required again.
+
+That is a part of the cause. On seeds 1 to 10 the late pairs fell from 16 to 9, but 13 seeds of 20 still have one or two. These were tried too:
+
+| change | result |
+|---|---|
+| lower the level by the share that is dropped | no fewer seeds fail |
+| judge another flow's queue by the first pieces to arrive, and not the first to leave | 11 seeds of 20 fail, and two scenarios of equivocation break on their seeds |
+| that, and no boost on any full link | 9 seeds of 20 fail; it would change every network |

@@ -5,6 +5,10 @@ use swell_lab::scenario::Scenario;
 
 use crate::harness::{Outcome, run};
 
+fn run_scenario(text: &str) -> Outcome {
+    run(Plan::resolve(&Scenario::parse(text).unwrap(), Overrides::default()).unwrap())
+}
+
 /// Runs twelve validators, of which three have 5 Mbps and the others 20.
 fn beside_fast_links(seed: u64, rest: &str) -> Outcome {
     let text = format!(
@@ -17,7 +21,7 @@ fn beside_fast_links(seed: u64, rest: &str) -> Outcome {
          count = 12
          classes = [{{ name = 'slow', share = 0.25, mbps = 5 }}, {{ name = 'fast', mbps = 20 }}]"
     );
-    run(Plan::resolve(&Scenario::parse(&text).unwrap(), Overrides::default()).unwrap())
+    run_scenario(&text)
 }
 
 /// Two proposers fill about 70% of the slow links, with blocks of 0.1 to 0.8 MB.
@@ -63,4 +67,29 @@ fn a_flood_that_just_fills_the_slow_links_stays_behind_honest_blocks() {
         by_attackers = { per_slot = 1, size_mb = 0.44 }";
     let slowest_s = beside_fast_links(1, text).summary.max_s.unwrap();
     assert!(slowest_s < 2.0, "an honest block took {slowest_s} s");
+}
+
+#[test]
+fn a_long_backlog_does_not_start_all_at_once_and_starve_live_blocks() {
+    let text = "seed = 1
+        warm_up_s = 12
+        tail_s = 16
+        network = { regions = 'world' }
+        blocks = { count = 34, size_mb = 0.6 }
+        events = [{ at_s = 10, for_s = 120, do = 'black-hole', who = { share = 0.25 } }]
+        [validators]
+        count = 16
+        classes = [{ name = 'slow', share = 0.34, mbps = 4 }, { name = 'fast', mbps = 12 }]";
+    let slowest_s = run_scenario(text).holds(&["P2a", "P2c", "P4"]).summary.max_s.unwrap();
+    assert!(slowest_s < 3.5, "a live block took {slowest_s} s");
+}
+
+#[test]
+fn subscribers_stay_with_a_proposer_if_blocks_leave_them_no_time_to_move() {
+    let text = "seed = 2
+        warm_up_s = 14
+        node = { slot_s = 2 }
+        blocks = { count = 8, size_mb = 1.7 }
+        validators = { count = 10, classes = [{ name = 'all', mbps = 10, declared = false }] }";
+    run_scenario(text).holds(&["P2a"]);
 }

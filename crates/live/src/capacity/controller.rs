@@ -145,6 +145,10 @@ pub(super) struct Controller {
 
 /// What is believed, and what the link is offered. Rates are in bytes a second.
 impl Controller {
+    pub fn direction(&self) -> Direction {
+        self.direction
+    }
+
     pub fn state(&self) -> State {
         self.state
     }

@@ -6,7 +6,7 @@ use super::burst::{BurstMeter, PeakMeter};
 use super::controller::{Controller, Flow};
 use super::meter::{Meter, Reading, median};
 use super::spell::Spell;
-use super::{PERIOD, STANDING_QUEUE, Sample};
+use super::{Direction, PADDED_BYTES, PERIOD, STANDING_QUEUE, Sample};
 use crate::{IndexSet, PeerId, Time};
 
 /// This many of a flow's first pieces say whether a queue was there before them.
@@ -53,7 +53,10 @@ impl Gauge {
     pub fn observe(&mut self, peer: PeerId, sample: Sample) {
         self.delivered_bytes += sample.bytes;
         self.meter.observe(peer, sample);
-        self.spell.observe(sample);
+        // What arrives needs nobody's word, so a downlink's estimate climbs back by itself.
+        if self.controller.direction() == Direction::Up {
+            self.spell.observe(sample);
+        }
         if let Some(burst) = &mut self.burst {
             burst.observe(peer, sample);
         }
@@ -94,10 +97,11 @@ impl Gauge {
         let span = (now - std::mem::replace(&mut self.began_at, now)).max(PERIOD);
         let delivered = std::mem::take(&mut self.delivered_bytes) as f64 / span.as_secs_f64();
         let finding = self.controller.on_traffic(reading, delivered, flow);
-        // A queue that even the first pieces met is another flow's.
+        // A queue that even the first pieces met is another flow's, unless they could have made it themselves.
+        let own_queue_s = (FIRST_PIECES * PADDED_BYTES) as f64 / self.controller.rate();
         if let Some(first) = self.first_pieces.take_if(|_| reading.is_some())
             && median(first.iter().map(|(_, queue)| queue.as_secs_f64()))
-                > Some(STANDING_QUEUE.as_secs_f64())
+                > Some(STANDING_QUEUE.as_secs_f64().max(own_queue_s))
             && may_compete
         {
             self.controller.begin_competing();

@@ -44,6 +44,10 @@ const BOOST_RISE: f64 = 1.25;
 const BOOST_FALL: f64 = 0.9;
 /// A link that brings this many times its rate has no room, though a policer may not yet have said so.
 const MAX_LOAD: f64 = 1.08;
+/// A link that brings this share of its rate through a standing queue is full.
+const FULL_LOAD: f64 = 0.95;
+/// A router that drops packets at under this many times the wanted queue cannot keep that queue and a boost's bursts.
+const AMPLE_FILL: f64 = 1.5;
 /// A path is held to this many times what it delivered, and the limit grows by that in each period.
 const PATH_GAIN: f64 = 1.15;
 /// A path that delivers this share of what it is offered has room, so its limit doubles. One that is held
@@ -93,6 +97,10 @@ pub(super) struct Grants {
     level: f64,
     /// How many times the level is raised for peers that flow, because others are dry.
     boost: f64,
+    /// True if the router has ever overflowed with a short queue.
+    is_shallow: bool,
+    /// The longest queue of the present flow, as a multiple of the wanted one.
+    most_fill: f64,
     /// When the step began, and all the bytes that had arrived by then.
     mark: (Time, u64),
     /// The latest delay on each path, in this step.
@@ -112,6 +120,8 @@ impl Grants {
             debts: FxHashMap::default(),
             level: tuning.first_level,
             boost: 1.0,
+            is_shallow: false,
+            most_fill: 0.0,
             mark: (Time::ZERO, 0),
             delays: BTreeMap::new(),
             queue: Duration::ZERO,
@@ -258,7 +268,12 @@ impl Grants {
             *reach = if is_full { 0.0 } else { STARTUP_GAIN * load * rate };
         }
         let fill = self.queue.div_duration_f64(millis(self.tuning.down_queue_ms));
-        let has_room = queue.is_some() && fill < 1.0 && !is_dropping && load < MAX_LOAD;
+        let has_queue = self.queue > STANDING_QUEUE;
+        self.most_fill = queue.map_or(0.0, |_| self.most_fill.max(fill));
+        self.is_shallow |= is_dropping && has_queue && self.most_fill < AMPLE_FILL;
+        // A shallow router never shows the wanted queue, so the boost would rise until it drops packets.
+        let is_full = fill >= 1.0 || (self.is_shallow && has_queue && load > FULL_LOAD);
+        let has_room = queue.is_some() && !is_full && !is_dropping && load < MAX_LOAD;
         let step = if has_room { BOOST_RISE } else { BOOST_FALL };
         self.boost = (self.boost * step).clamp(1.0, MAX_BOOST);
         // A router that drops packets is well filled, however short its queue.

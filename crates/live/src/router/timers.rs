@@ -26,6 +26,9 @@ const TURN_NOTICE: Duration = Duration::from_millis(1200);
 /// In a shorter slot a proposer keeps its subscribers, unless its block takes its uplink half as long. Moving them
 /// there and back would cost more than its seeds delay them.
 const AMPLE_SLOT: Duration = Duration::from_millis(1500);
+/// It also keeps them if blocks leave a shorter pause than this. Those that move would not have found their balance
+/// when the next block begins, and a provider with one too many makes all of its subscribers late.
+const MOVING_TIME: Duration = Duration::from_millis(750);
 /// Control that is held back asks again after this long, since a block that spreads frees its allowance.
 const RECHECK: Duration = Duration::from_millis(100);
 /// The tables that have an entry for each stored root are swept this often.
@@ -177,7 +180,8 @@ impl Live {
         // In a backlog its seeds wait for no subscriber, and each move brings some chunks twice.
         let is_long =
             takes_s > AMPLE_SLOT.as_secs_f64() / 2.0 && self.transfers.lag(env!(self)).is_zero();
-        let sheds = !is_short || is_long;
+        let has_time = self.transfers.pause(now, env!(self)).is_none_or(|it| it >= MOVING_TIME);
+        let sheds = if is_short { is_long } else { has_time };
         let is_used = |slot| self.catalog.signed_here(slot).is_some();
         let members = &self.peers.members;
         let turn = |epoch| {

@@ -120,12 +120,13 @@ impl Transfers {
     }
 
     /// True if clients wait for old or late blocks while live ones load the link. Peers then send this node no margins.
-    /// Long slots have pauses for old blocks, and their live ones need margins to be on time.
+    /// Long pauses leave room for old blocks, and live ones then need margins to be on time.
     /// An equivocator can keep every node waiting, and must not take the margins of honest blocks.
     pub fn is_behind(&self, now: Time, env: &Env) -> bool {
         let live = || self.memory.iter().filter(|it| it.is_live() && it.has_quota());
         let late = OVERDUE.max(2 * env.peers.members.slot_duration());
-        let has_old = self.in_line().next().is_some() && usual_delay(env) <= DEADLINE;
+        let pause = self.pause(now, env).unwrap_or(usual_delay(env));
+        let has_old = self.in_line().next().is_some() && pause <= DEADLINE;
         live().any(|it| has_old || (it.fetcher().is_some() && it.age(now) > late))
             && self.memory.iter().all(|it| it.tier() != Tier::Contested)
     }

@@ -13,6 +13,7 @@ use super::Transfers;
 use super::downlink::Room;
 use super::env::Env;
 use super::fetcher::Fetcher;
+use super::line::is_old_fetch;
 use super::scheduler::{DEADLINE, pace, time_at};
 use super::transfer::Transfer;
 use crate::Time;
@@ -20,6 +21,7 @@ use crate::capacity::Capacity;
 use crate::cx::Cx;
 use crate::signal::Alias;
 use crate::timing::OVERDUE;
+use crate::tunable::millis;
 
 /// Overdue blocks are asked for fast enough to be in after this long, if the downlink allows.
 const TIME_LEFT_S: f64 = 3.0;
@@ -84,6 +86,27 @@ impl Transfers {
     /// Whether one more overdue block could be fetched without slowing those under way.
     pub fn has_window_for_overdue(&self) -> bool {
         self.room >= Room::ForOverdue
+    }
+
+    /// True if the link is busy, old blocks are owed more than their window of so many bytes, and one has only just started.
+    ///
+    /// A rescue's trials take none of the window, so that can seem free on a full link. If a whole backlog started then,
+    /// each block would be starved by the others, and be rescued too. So they start no faster than the window carries them.
+    pub(super) fn is_overbooked(&self, now: Time, window_bytes: usize, last: &[Alias]) -> bool {
+        let old =
+            || self.memory.iter().filter(|it| is_old_fetch(it) && !last.contains(&it.alias()));
+        let owed_bytes = |it: &Transfer| {
+            let requests = it.fetcher().into_iter().flat_map(Fetcher::requests);
+            requests.map(|(_, chunks)| chunks as usize).sum::<usize>()
+                * it.held().layout().chunk_bytes()
+        };
+        let is_new = |it: &Transfer| {
+            let windows = it.held().layout().block_bytes() as f64 / window_bytes.max(1) as f64;
+            it.age(now) < DEADLINE.min(millis(windows * self.tuning.fetcher.window_ms))
+        };
+        self.budget.is_busy()
+            && old().any(is_new)
+            && old().map(owed_bytes).sum::<usize>() > window_bytes
     }
 
     /// The old blocks that share the window in equal parts with the overdue live ones: the first in line that have had

@@ -19,6 +19,8 @@ const SAVED_S: f64 = 0.075;
 const AVERAGING_S: f64 = 0.2;
 /// The link is idle while less than this share of it is taken.
 const IDLE_SHARE: f64 = 0.4;
+/// It is busy from this share on.
+const BUSY_SHARE: f64 = 0.7;
 /// The rate doubles so often at most. The bucket then holds more than any window.
 const MAX_DOUBLINGS: u32 = 6;
 /// Old blocks call off their requests for a live one once they are this far ahead of their least rate.
@@ -84,6 +86,11 @@ impl Budget {
         let least = if self.is_calling_off { Duration::ZERO } else { WORTH_CALLING_OFF };
         self.is_calling_off = is_needy && self.is_ahead_by(least);
         self.is_calling_off
+    }
+
+    /// True if arrivals of any kind take most of the link.
+    pub fn is_busy(&self) -> bool {
+        self.arriving > BUSY_SHARE * self.rates.link
     }
 
     /// What an old block may ask for now.

@@ -291,7 +291,8 @@ impl Transfers {
                 old_window.bytes = old_bytes;
             } else if turn == WindowTurn::Usual {
                 let has_tokens = |is_overdue| self.budget.tokens(is_overdue) > 0.0;
-                self.room = match old_window.bytes >= old_bytes / 4 {
+                let is_free = old_window.bytes >= old_bytes / 4;
+                self.room = match is_free && !self.is_overbooked(now, old_bytes, &last) {
                     true if has_tokens(false)
                         && !is_paused
                         && old_window.bytes >= PACKET_CHUNK_BYTES =>

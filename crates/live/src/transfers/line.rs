@@ -41,6 +41,6 @@ impl Transfers {
     }
 }
 
-fn is_old_fetch(transfer: &Transfer) -> bool {
+pub(super) fn is_old_fetch(transfer: &Transfer) -> bool {
     !transfer.is_live() && transfer.fetcher().is_some()
 }

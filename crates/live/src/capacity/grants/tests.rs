@@ -194,6 +194,16 @@ fn that_boost_goes_once_the_link_is_full_or_has_a_queue_or_pieces_end() {
 }
 
 #[test]
+fn a_full_link_gets_no_boost_once_its_router_has_overflowed_with_less_than_the_wanted_queue() {
+    let (mut link, queue) = (Downlink::new(), target().mul_f64(0.8));
+    assert!(link.hold(1.0, queue) > MAX_BOOST);
+    link.grants.on_piece(PEER, queue);
+    link.pass(STEP, 1.0, true);
+    assert!(link.hold(1.0, queue) < first_level());
+    assert!(link.hold(0.5, queue) > MAX_BOOST, "lanes are dry");
+}
+
+#[test]
 fn only_a_path_that_fares_much_worse_than_the_others_is_held_to_what_it_delivered() {
     let free = PROPOSER_SHARE * first_level();
     // The others deliver half of their packets.

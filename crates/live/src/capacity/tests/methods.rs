@@ -520,3 +520,17 @@ fn what_was_read_of_relaying_does_not_overturn_the_opening_of_a_block() {
     node.tick(PERIOD / 2);
     assert!(node.capacity.send_rate() >= UP);
 }
+
+#[test]
+fn a_very_slow_link_does_not_compete_with_its_own_first_pieces() {
+    const SLOW: f64 = 80e3;
+    let mut node = Node::with(|it| it.remembered = Some(LinkRates { up: SLOW, down: SLOW }));
+    node.view.is_proposing = true;
+    node.tick(Duration::ZERO);
+    // The third piece waits for two others.
+    let queue = Duration::from_secs_f64(2.0 * super::super::PADDED_BYTES as f64 / SLOW);
+    assert!(queue > STANDING_QUEUE);
+    node.carry(0.0, queue, 0);
+    node.period(SLOW, queue, 0);
+    assert!(node.capacity.gauges.iter().all(|gauge| gauge.controller.state() != State::Compete));
+}

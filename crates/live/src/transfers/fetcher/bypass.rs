@@ -145,7 +145,7 @@ impl Bypass {
     pub fn on_chunk(&mut self, now: Time, peer: PeerId) {
         let Some(draw) = self.draw.as_mut().filter(|draw| draw.proposer == peer) else { return };
         self.drawn += 1;
-        if draw.is_paused(now) {
+        if draw.is_paused(now, SILENCE) {
             (draw.has_resumed, draw.began_at, draw.count, draw.shown_at) =
                 (true, Some(now), 0, now);
         }
@@ -166,9 +166,9 @@ impl Bypass {
 
 impl Draw {
     /// A proposer may serve a burst, and refuse the rest until it has heard that no holder will do. That says
-    /// nothing about the link, so it is waited for once, and the burst is not wasted.
-    fn is_paused(&self, now: Time) -> bool {
-        self.burst.is_none() && !self.has_resumed && now - self.heard_at >= SILENCE
+    /// nothing about the link, and nor does an outage. So it is waited for once, and the burst is not wasted.
+    fn is_paused(&self, now: Time, span: Duration) -> bool {
+        self.burst.is_none() && !self.has_resumed && now - self.heard_at >= span
     }
 
     fn time_burst(&mut self, now: Time) {
@@ -205,7 +205,8 @@ impl Draw {
                 (self.grant, self.shown_at) = ((gain * rate).min(most), now);
             }
         }
-        now - self.shown_at < if self.is_paused(now) { MAX_WAIT } else { SILENCE + 2 * rtt }
+        // A silence that has only begun counts too, or the draw would end before it had lasted.
+        now - self.shown_at < if self.is_paused(now, PERIOD) { MAX_WAIT } else { SILENCE + 2 * rtt }
     }
 
     fn rate(&self) -> f64 {
@@ -336,7 +337,8 @@ impl Fetcher {
             // Or liars could use up the bursts, by a spurt whenever one waits for the proposer.
             bypass.risked -= draw.burst.unwrap_or(0);
         }
-        if !is_needed || !is_of_use || !peers.links.is_live(draw.proposer) {
+        // An outage silences the link too. A new draw would take another of the few bursts.
+        if !is_needed || !is_of_use || peers.links.get(draw.proposer).is_none() {
             debug!(block = ?self.label.id(), is_needed, is_of_use, "the proposer is asked no more");
             return self.end_draw(cx);
         }
@@ -407,4 +409,46 @@ fn reach_proposer(cx: &mut Cx, label: &Label, env: &Env) -> Option<PeerId> {
 /// Whether this node has known its downlink to carry a burst.
 fn was_far_faster(capacity: &Capacity) -> bool {
     capacity.best_downlink() > BURST_GAIN * capacity.downlink()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::{START, ms};
+
+    /// How long a draw lasts whose burst has passed, if a few more chunks come until `last_ms`.
+    fn lasts(last_ms: u64) -> Duration {
+        let mut draw = Draw {
+            proposer: PeerId(1),
+            bar: 300.0,
+            grant: 600.0,
+            grown: (0.0, START),
+            burst: None,
+            is_slow: true,
+            packets: (0, 0),
+            is_queried: true,
+            lost_at: None,
+            arrivals: VecDeque::new(),
+            is_yielding: false,
+            owed: IndexSet::EMPTY,
+            asked_at: START,
+            began_at: Some(START),
+            count: 0,
+            heard_at: START,
+            shown_at: START,
+            has_resumed: false,
+        };
+        let mut times = (1..).map(|tick| ms(25 * tick));
+        let has_ended = |&after: &Duration| {
+            draw.heard_at = START + after.min(ms(last_ms));
+            !draw.review(START + after, ms(10), 2000.0)
+        };
+        times.find(has_ended).unwrap()
+    }
+
+    #[test]
+    fn a_draw_waits_out_a_silence_that_begins_just_after_its_burst_but_not_a_trickle() {
+        assert_eq!([0, 100].map(lasts), [MAX_WAIT; 2]);
+        assert!(lasts(10_000) < 2 * SILENCE);
+    }
 }

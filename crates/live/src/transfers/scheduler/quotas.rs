@@ -1,5 +1,7 @@
 //! Gives a block that has just gone live its [quota](crate::transfers::quota), by the load on the slowest links.
 
+use std::time::Duration;
+
 use super::{pace, proposers, time_at};
 use crate::transfers::quota::{ALL_CHUNKS, Conditions, Quota};
 use crate::transfers::{Env, QuotaTuning, Transfers};
@@ -66,5 +68,13 @@ impl Transfers {
         self.load.has_lasted()
             && self.load.load(now, env.peers.members.slot_duration(), self.tuning.quota)
                 > self.tuning.quota.fill / ALL_CHUNKS
+    }
+
+    /// How long the slowest links have lately been idle in each slot, if their rate is known.
+    pub fn pause(&self, now: Time, env: &Env) -> Option<Duration> {
+        let (members, tuning) = (&env.peers.members, self.tuning.quota);
+        let slot = members.slot_duration();
+        env.overlays.of(members.current_epoch()).contacts().cost().slow_downlink?;
+        Some(slot.mul_f64((1.0 - self.load.load(now, slot, tuning)).max(0.0)))
     }
 }
