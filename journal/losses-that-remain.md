@@ -43,9 +43,6 @@ Assuming the longest would keep every upgraded node's blocks for 20,000 slots, a
 
 Tests: `known_issue_upgrade_retention_…`.
 
-## Two drains that wait
+## A drain of over about a thousand of the largest blocks
 
-Neither loses anything, and both end when the blocks expire.
-
-- **A half-sent block behind NAT, while a validator is down.** That validator may have the other chunks, so this node's may be needed. [Linked peers take them over](bugs/bug-C141-a-half-sent-block-stalls-a-drain.md), but a relay passes on only whole blocks. Test: `known_issue_half_sent_a_drain_…`.
-- **Over about a thousand of the largest blocks, on one key's word.** A peer cannot tell such a drain from a liar who fills its disk, so some limit must refuse it. We tried exempting the blocks whose pins over a third of the stake has recorded. That ends the drain of the test. But a liar then spreads its junk over two honest nodes, adds its own records, and has a third take all 2,000 blocks, where the limit is 1,010. With more validators there is no bound, so we undid it. Test: `known_issue_gathered_…`.
+It loses nothing, and ends when the blocks expire. The blocks would be kept on one key's word. A peer cannot tell such a drain from a liar who fills its disk, so some limit must refuse it. We tried exempting the blocks whose pins over a third of the stake has recorded. That ends the drain of the test. But a liar then spreads its junk over two honest nodes, adds its own records, and has a third take all 2,000 blocks, where the limit is 1,010. With more validators there is no bound, so we undid it. Test: `known_issue_gathered_…`.

@@ -8,8 +8,6 @@
 
 **Fix.** Peers already save what their fetch of an offered block has brought. So the drainer names its chunks, and a peer that has synced them all confirms the root.
 
-**Test.** Its script, and `a_drain_hands_over_a_part_while_a_validator_is_down`.
+**Test.** Its script, and `a_drain_hands_over_a_part_…`.
 
-**Cost.** The message `Part`. The drain still waits for one turn of its peers' fetches.
-
-**What is left.** Validators that confirm by letter get no part: `known_issue_half_sent_a_drain_…`.
+**Cost.** The message `Part`, also as a letter. The drain still waits for one turn of its peers' fetches.

@@ -163,7 +163,7 @@ impl Drain {
         self.open.contains(&root)
     }
 
-    /// The peers that have had offers on their present links.
+    /// The peers that have had offers since their links last went.
     pub fn asked(&self) -> impl Iterator<Item = PeerId> {
         self.offered.keys().copied()
     }

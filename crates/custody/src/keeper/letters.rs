@@ -180,6 +180,7 @@ impl Keeper {
             Body::Confirm { .. } => {}
             Body::Challenge { root, chunks } => self.on_challenge(cx, sender, *root, chunks),
             Body::Shown { root, digest } => self.on_shown(cx, sender, *root, *digest),
+            Body::Part { root, chunks } => self.on_part(sender, nonce, *root, chunks),
         }
     }
 

@@ -7,12 +7,12 @@
 use std::time::Duration;
 
 use swell_codec::Root;
-use swell_types::wire::repair::Repair;
+use swell_types::wire::repair::{Body, Repair};
 use swell_types::{ClaimKey, IndexSet, PeerId};
 
 use crate::cx::Cx;
 use crate::drain::Nonce;
-use crate::keeper::Keeper;
+use crate::keeper::{Keeper, letters};
 use crate::ledger::Entry;
 
 const NAME_EVERY: Duration = Duration::from_secs(1);
@@ -32,8 +32,22 @@ impl Keeper {
                 && !entry.has_unreadable()
                 && entry.lease(ClaimKey::Pinned).is_none()
             {
-                for peer in Vec::from_iter(self.drain.asked().filter(|&it| cx.is_live(it))) {
-                    cx.request(peer, Repair::Part { nonce, root, chunks: chunks.clone() });
+                for peer in self.drain.asked() {
+                    let chunks = chunks.clone();
+                    if cx.is_live(peer) {
+                        cx.request(peer, Repair::Part { nonce, root, chunks });
+                    } else if self.letters.reaches(cx, peer)
+                        && let Some(relay) = letters::relay_to(cx, peer)
+                        && let Some(letter) = letters::signed(
+                            cx,
+                            peer,
+                            nonce,
+                            cx.now.as_nanos(),
+                            Body::Part { root, chunks },
+                        )
+                    {
+                        cx.request(relay, letter);
+                    }
                 }
             }
         }

@@ -18,6 +18,8 @@ wire_enum! {
         2 => Challenge { root: Root, chunks: IndexSet },
         /// As [`Repair::Shown`](super::Repair::Shown).
         3 => Shown { root: Root, digest: [u8; 32] },
+        /// As [`Repair::Part`](super::Repair::Part).
+        4 => Part { root: Root, chunks: IndexSet },
     }
 }
 

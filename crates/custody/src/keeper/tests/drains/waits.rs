@@ -187,12 +187,11 @@ fn a_drain_hands_over_a_part_while_a_validator_is_down() {
 }
 
 #[test]
-#[should_panic(expected = "no letter names a part")]
-fn known_issue_half_sent_a_drain_hands_over_a_part_by_letter() {
+fn a_drain_hands_over_a_part_by_letter() {
     let (mut net, root) = half_sent(5, 3);
-    drains(&mut net, 4);
+    assert!(!drains(&mut net, 4));
     bring(&mut net, root, 3, 1..4);
-    assert!(drains(&mut net, 4), "no letter names a part");
+    assert!(drains(&mut net, 4));
 }
 
 #[test]
