@@ -1,0 +1,9 @@
+# C149: a lack of descriptors before the upgrade stalls a drain (open)
+
+**Found by** the test of the fixes to custody.
+
+**How it showed.** Under an earlier release, one validator could open no file for 15 slots. After an upgrade that changed no setting, it owed its old blocks for 20,000 slots instead of 100. No peer took such a term over, so its drain did not end.
+
+**Cause.** `Extent::of` takes a wide segment for proof of a longer retention, since the fix of L65. But both earlier releases went on in a full segment if they could not create the next.
+
+**Test.** `tests/bugs/run C149`.
