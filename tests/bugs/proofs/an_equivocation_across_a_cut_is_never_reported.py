@@ -1,7 +1,7 @@
 """A proposer signs two roots for a slot while the network is cut in two. Each half keeps one.
 After the cut has ended, no node ever reports the equivocation.
 
-The proposer has a third of the stake. It reaches one half, and on an empty disk the other.
+The proposer is a liar with a third of the stake. It reaches one half, and once wiped the other.
 With --control the cut ends as soon as both blocks are out."""
 
 import os
@@ -29,7 +29,8 @@ def trial(has_trigger):
         roster = open(net.roster).read()
         open(net.roster, "w").write(roster.replace("seed =", "schedule = [0]\nseed ="))
         honest, halves, roots = LEFT + RIGHT, [(LEFT, RIGHT)] * has_trigger, []
-        net.each(net.start)
+        net.start_crooked(0)
+        net.each(net.start, honest)
         net.each(lambda node: net.tell(node, 7))
         net.ready(net.nodes)
         events = {node: net.follow(node) for node in honest}
@@ -37,11 +38,12 @@ def trial(has_trigger):
             part(([0], far), (LEFT, RIGHT))
             if roots:
                 net.wipe(0)
-                net.start(0)
+                net.start_crooked(0)
                 net.tell(0, 7)
-            status, answer = net.insist(0, "/v1/slots/7/block", os.urandom(100_000))
-            assert status == 200, answer
-            roots.append(answer["root"])
+                net.ready([0])
+                # An emptied node gives up two slots. The liar uses the next to sign slot 7 again.
+                net.each(lambda node: net.tell(node, 9), [0, *near])
+            roots += net.crooked(0, 9 if roots else 7, os.urandom(100_000), signed_slot=7)
             until(lambda: all(net.custody(it, roots[-1]) for it in near), 30, "no block has come")
             net.kill(0)
         part(*halves)
