@@ -1,6 +1,6 @@
-"""A proposer with a slow uplink is killed while it sends a block, and stays down. Three of the other
-four validators are behind NAT, and one of those drains. All four have the same chunks, but the
-drain waits until the block expires. This is C141 by another route.
+"""A proposer with a slow uplink is killed while it sends a block, and stays down. Three of the
+other four validators are behind NAT, and one of those drains. All four have the same chunks, but
+the drain waits until the block expires. This is C141 by another route.
 
 Promise: a drain ends whenever that is safe.
 Cause: `Keeper::name_parts` (custody/src/keeper/takeover/parts.rs) names the part only on links.
