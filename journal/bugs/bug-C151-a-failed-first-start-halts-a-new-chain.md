@@ -1,4 +1,4 @@
-# C151: a first start that fails halts a new chain (open)
+# C151: a first start that fails halts a new chain
 
 **Found by** the test of the changes to signing.
 
@@ -6,4 +6,8 @@
 
 **Cause.** `Builder::start` writes the identity before it binds. The next process finds a used disk with no file of grants, and `Witness::infer_role` takes that for a spare's.
 
-**Test.** `tests/bugs/run C151`.
+**Fix.** A disk is taken for a spare's only if it was told slots beyond the chain's first. Its gap ends two slots or rounds after the last of those.
+
+**Test.** `used_disks_that_have_no_role_…` in `crates/signing/tests/signer/gaps.rs`, and its script.
+
+**Cost.** None.

@@ -8,8 +8,8 @@
 
 The script needs `2e02cc78` as `$SWELL_FORMAT_4`.
 
-**Fix.** A used disk with no file of grants, no signature and no block of another key is taken for a spare's, and reports a gap. That ends at once if nine tenths of the stake answer that the chain has had no block. A spare that was active earlier has records, and is still not recognised.
+**Fix.** A used disk with no file of grants, no signature and no block of another key is taken for a spare's, if it was told slots beyond the chain's first. It reports a gap for those. A spare that was active earlier has records, and is still not recognised.
 
 **Test.** `used_disks_that_have_no_role_…` in `crates/signing/tests/signer/gaps.rs`, and its script.
 
-**Cost.** A chain that has had no block, and is upgraded with over a tenth of its stake away, loses a few told slots.
+**Cost.** A chain that has passed slots and has had no block loses two more at the upgrade.

@@ -1,4 +1,4 @@
-# W201: a backup from mid-stream says that the slot has no block (open)
+# W201: a backup from mid-stream says that the slot has no block
 
 **Found by** the test of the changes to signing.
 
@@ -6,4 +6,8 @@
 
 **Cause.** The copy's guard has the stream's mark and no root. `Signer::pass` gives the key's word for that slot, even if it knows that the disk is a copy.
 
-**Test.** `tests/bugs/run W201`.
+**Fix.** A copy does not speak for a broken stream, and nor does any process whose grants show that another could have signed the slot.
+
+**Test.** `only_the_original_disk_speaks_…` in `crates/signing/tests/signer/passing.rs`, and its script.
+
+**Cost.** Readers of such a stream are told *missing*.

@@ -1,4 +1,4 @@
-# W203: a failed start hides a wipe (open)
+# W203: a failed start hides a wipe
 
 **Found by** the test of the changes to signing.
 
@@ -6,4 +6,8 @@
 
 **Cause.** `Builder::start` writes the identity before it binds. `Store::was_used` is then true, so custody does not count the disk as emptied.
 
-**Test.** `tests/bugs/run W203`.
+**Fix.** A directory with no custody, no note of slots and no reservation counts as unused.
+
+**Test.** `a_directory_that_was_only_opened_…` in `crates/lab/tests/storage/witness.rs`, and its script.
+
+**Cost.** None.

@@ -23,12 +23,12 @@ fn started(follows_clock: bool) -> (Swarm, ChainId, [SecretKey; 2]) {
 }
 
 #[test]
-fn a_node_that_has_heard_nobody_refuses_no_later_told_slot_for_good() {
+fn a_node_that_has_heard_nobody_refuses_no_slot_for_good() {
     let refusal =
         |follows_clock, slot| started(follows_clock).0.may_publish(Time::ZERO, slot, 1, None);
-    assert_eq!(refusal(false, 3000), Err(PublishError::CatchingUp));
-    assert_eq!(refusal(false, 50), Err(PublishError::OutOfTurn(50)));
-    assert_eq!(refusal(true, 3000), Err(PublishError::OutOfTurn(3000)));
+    for (follows_clock, slot) in [(false, 3000), (false, 50), (false, 49), (true, 50)] {
+        assert_eq!(refusal(follows_clock, slot), Err(PublishError::CatchingUp));
+    }
 }
 
 /// A crash can take a span that was waiting to be written, and leave its header in custody.

@@ -385,7 +385,6 @@ impl Signer {
         grants.sampled.review(now, members, inquiry.is_over());
         grants.ask_for_votes(cx, |slot| own.contains_key(&slot));
         self.witness.correct_gap(cx, || inquiry.supports_slot(&self.config.seed, members));
-        self.witness.revise_role(cx, || inquiry.shows_no_block(members));
         self.is_new &= !inquiry.is_over() || inquiry.is_alone();
         if !grants.suffice(now, members) {
             return;

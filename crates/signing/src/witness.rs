@@ -37,8 +37,6 @@ pub(crate) struct Witness {
     pub may_follow_twin: bool,
     /// True if the disk has been used, and has no file of grants to say whether it has stood by.
     pub has_no_role: bool,
-    /// True if its gap rests only on that.
-    is_gap_inferred: bool,
     /// When this process started, or last left standby.
     pub running_since: Time,
     /// True if the disk had records from an earlier process.
@@ -202,25 +200,19 @@ impl Witness {
         cx.outputs.push_back(crate::Output::Missed(last));
     }
 
-    /// A disk with no role is taken for a spare's if it shows no other key's block and no signature of its own.
+    /// A disk with no role is taken for a spare's if it was told slots beyond the chain's first, and shows no other key's
+    /// block and no signature of its own. Only a chain that can pass a slot with no block leaves such a disk otherwise.
     pub fn infer_role(&mut self, cx: &mut Cx) {
+        let (members, calendar) = (cx.members, cx.members.calendar());
         if !self.has_unread_records
             && !self.has_unread_custody
             && std::mem::take(&mut self.has_no_role)
+            && let Some(slot) = self.grantor.stopped_in.filter(|&it| calendar.height(it) > 1)
             && cx.config.last_signed.is_none()
-            && self.records.has_only(&cx.members.key())
+            && self.records.has_only(&members.key())
         {
-            self.is_gap_inferred = self.replaced_at.is_none() && self.missed.is_none();
-            self.replaced_at = Some(Time::ZERO);
-            cx.outputs.push_back(crate::Output::Missed(OPEN_GAP));
-        }
-    }
-
-    /// Ends a gap that was [inferred](Self::infer_role), if the chain has had no block to miss.
-    pub fn revise_role(&mut self, cx: &mut Cx, has_no_blocks: impl FnOnce() -> bool) {
-        if self.is_gap_inferred && has_no_blocks() {
-            (self.is_gap_inferred, self.replaced_at) = (false, None);
-            self.set_missed(cx, 0);
+            let [last, _] = calendar.following(slot, members.leeway() - 1);
+            self.set_missed(cx, last.max(self.missed.unwrap_or(0)));
         }
     }
 
@@ -234,7 +226,6 @@ impl Witness {
 
     /// A twin may be the witness from this time on.
     pub fn on_replaceable(&mut self, at: Time) {
-        self.is_gap_inferred = false;
         self.replaced_at = Some(self.replaced_at.map_or(at, |earlier| earlier.min(at)));
     }
 

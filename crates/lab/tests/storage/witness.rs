@@ -153,3 +153,14 @@ fn a_guard_that_is_copied_over_a_later_one_refuses_the_last_slots_of_that() {
         assert_eq!([20, 21, later].map(|slot| store.reserve(slot).is_ok()), [false, false, true]);
     }
 }
+
+#[test]
+fn a_directory_that_was_only_opened_has_not_been_used() {
+    let disk = MemoryDisk::default();
+    drop(open(&disk));
+    let store = open(&disk);
+    assert!(!store.was_used());
+    store.reserve(5).unwrap();
+    drop(store);
+    assert!(open(&disk).was_used());
+}

@@ -102,7 +102,8 @@ impl Driver {
     pub fn send_ahead(&mut self, slot: Slot, items: Vec<Batch>) -> Result<(), AheadError> {
         // A client that reads the same wall clock may be a moment ahead of our chores.
         self.chores();
-        if self.lacks_set(slot) {
+        let swarm = self.swarm();
+        if self.lacks_set(slot) || (!swarm.is_proposer(slot) && swarm.may_lack_turns(swarm.now())) {
             return Err(AheadError::LacksSet(slot));
         }
         if let Some(input) = self.items.planner.ahead(self.engine.swarm(), slot, items)? {

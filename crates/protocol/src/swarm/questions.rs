@@ -122,14 +122,12 @@ impl Swarm {
         // A retained block of this node's own may be published again, to go on waiting for its certificate.
         let is_retained = (self.calendar().oldest_for_clients(current)..current).contains(&slot);
         let is_on_time = members.is_time_for(slot) || (is_retained && signed.is_some());
-        let is_informed = self.is_caught_up() && self.signer.has_evidence(now);
+        let is_informed = self.is_informed(now);
         let is_turn = self.is_proposer(slot) || self.has_forgotten_turn(slot);
-        let may_be_present =
-            slot > current && !is_informed && !members.follows_clock() && !self.is_follower;
+        let may_be_present = slot > current && !is_on_time && !members.follows_clock();
         if bytes > max {
             Err(PublishError::TooLarge { bytes, max })
-        } else if may_be_present && !(is_turn && is_on_time) && !self.signer.is_standby(now) {
-            // The chain may be in that slot, and have named this node.
+        } else if (may_be_present || !is_turn) && self.may_lack_turns(now) {
             Err(PublishError::CatchingUp)
         } else if !is_turn {
             Err(PublishError::OutOfTurn(slot))
@@ -152,6 +150,15 @@ impl Swarm {
             }
             self.signer.may_sign(now, members, slot, root)
         }
+    }
+
+    fn is_informed(&self, now: Time) -> bool {
+        self.is_caught_up() && self.signer.has_evidence(now)
+    }
+
+    /// True if peers may yet show a later slot, another set, or a block of this key's, by which a slot is its turn.
+    pub fn may_lack_turns(&self, now: Time) -> bool {
+        !self.is_informed(now) && !self.is_follower && !self.signer.is_standby(now)
     }
 
     /// True if this node has signed a slot whose proposer the chain named only to an earlier process.

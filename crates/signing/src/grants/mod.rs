@@ -139,6 +139,17 @@ impl Grants {
         voters.is_some_and(|it| it.peers().all(|it| self.held.get(&it).is_some_and(is_free)))
     }
 
+    /// True if the current set's grants show no other disk's process that could have signed a past slot.
+    pub fn follow_no_other(&self, now: Time, slot: Slot, members: &Membership) -> bool {
+        let is_free = |taken| !taken::covers(taken, slot, false, members);
+        self.are_held(now, members.slot(), members)
+            && is_free(self.floor)
+            && match self.is_sampled(members.slot(), members) {
+                true => is_free(self.sampled.taken()),
+                false => self.agree(members.slot(), members, |_, taken| is_free(taken)),
+            }
+    }
+
     /// What any voter says of a holder that has ended with its disk. One alone may have seen its stream.
     fn lost(&self) -> Taken {
         let last = self.held.values().filter_map(|it| it.offer.predecessor);

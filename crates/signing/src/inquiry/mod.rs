@@ -259,12 +259,6 @@ impl Inquiry {
         quorum::validators(epoch).all(|it| Some(it) == members.me() || self.counts(it, members))
     }
 
-    /// True if nine tenths of the stake have answered, and none has seen a block.
-    pub fn shows_no_block(&self, members: &Membership) -> bool {
-        let heard = self.answers.keys().copied().chain(members.me());
-        self.informed() == 0 && quorum::Weight::of(members.current_epoch(), heard).share() >= 0.9
-    }
-
     pub fn has_answers(&self) -> bool {
         !self.answers.is_empty()
     }

@@ -36,7 +36,9 @@ impl Signer {
                 self.witness.grantor.save(cx!(self, now, members));
                 self.release_passed();
             }
-        } else if self.config.unrecorded.contains(&slots.start) && self.grants.suffice(now, members)
+        } else if self.config.unrecorded.contains(&slots.start)
+            && !self.claimant.is_copy
+            && self.grants.follow_no_other(now, slots.start, members)
         {
             // An earlier process has had the right, and the guard refuses the slot.
             self.outputs.push_back(Output::Passed(Slots::only(slots.start)));

@@ -253,21 +253,29 @@ fn known_issue_a_witness_that_crashes_before_its_write_loses_the_header() {
 /// A directory of format 4 has no file of grants, and no mark of a gap.
 #[test]
 fn used_disks_that_have_no_role_and_no_record_do_not_vouch_for_the_present() {
-    for (are_spares, count) in [(true, 3), (false, 3), (true, 4)] {
+    // The last two are a chain that has yet to begin, and a first start that has failed.
+    for (reached, has_record, signs) in [
+        (Some(10), false, false),
+        (Some(10), true, true),
+        (Some(1), false, true),
+        (None, false, true),
+    ] {
         let mut net = Net::with(4, 4, false);
-        for index in 0..count {
+        for index in 0..3 {
             net.nodes[index] = net.configured(index, |it| it.has_run = true);
             let header = *net.header(3, 9);
             let Node { signer, members, .. } = &mut net.nodes[index];
-            signer.on_read(members, &Vec::from_iter((!are_spares).then_some([header; 2])), false);
+            reached.into_iter().for_each(|slot| signer.on_reached(slot));
+            signer.on_read(members, &Vec::from_iter(has_record.then_some([header; 2])), false);
             signer.on_grant_news(net.now, members, &GrantNews::Read(None));
         }
-        net.begin(10);
-        (0..count).for_each(|index| net.link(index, index + 1..count));
+        let slot = reached.unwrap_or(1);
+        net.begin(slot);
+        (0..2).for_each(|index| net.link(index, index + 1..3));
         net.run(30.0);
-        assert_eq!(net.signs(10), !are_spares || count == 4);
-        net.begin(20);
+        assert_eq!(net.signs(slot), signs, "{reached:?} {has_record}");
+        net.begin(slot + 2);
         net.run(4.0);
-        assert!(net.signs(20));
+        assert!(net.signs(slot + 2));
     }
 }

@@ -123,3 +123,23 @@ fn known_issue_lost_word_a_slot_that_was_passed_is_not_signed_after_a_wipe_and_a
     net.run(12.0);
     assert!(!net.signs(15), "it breaks its word");
 }
+
+#[test]
+fn only_the_original_disk_speaks_for_a_stream_that_has_broken_off() {
+    for is_copy in [false, true] {
+        let mut net = running();
+        for _ in 0..2 {
+            let last = net.nodes[0].clone();
+            net.wipe(0);
+            net.nodes[0] = net.configured(0, |it| {
+                (it.socket, it.unrecorded) = (last.config.socket, vec![10]);
+                it.origin = if is_copy { [1; 4] } else { last.config.origin };
+            });
+            net.nodes[0].read_disk_of(&last, net.now);
+            net.link(0, 1..3);
+            let slot = net.slot + 8;
+            go_to(&mut net, slot);
+            assert_eq!(passes(&mut net, 10, 11).is_empty(), is_copy);
+        }
+    }
+}

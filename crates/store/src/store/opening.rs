@@ -16,13 +16,15 @@ use crate::frame::Mark;
 use crate::identity::Record;
 use crate::manifest::Manifest;
 use crate::mutex::locked;
-use crate::{drain, format3, guard, identity, retention};
+use crate::{drain, format3, guard, identity, retention, slots};
 
 #[derive(Default)]
 pub(crate) struct Opening {
     was_locked: bool,
     /// Whether a node has run here. Absent until the directory has been listed.
     is_used: Option<bool>,
+    /// True if it had neither custody nor the note of slots, as after a first start that failed.
+    is_blank: bool,
     /// Whether the identity has been read, or written.
     is_identified: bool,
     /// The identity, if it was lost or gave an earlier format. A later read may show a new one that is torn or not synced.
@@ -34,7 +36,9 @@ pub(crate) struct Opening {
 impl Store {
     /// Whether a node had run in this directory before it was opened, or may have.
     pub fn was_used(&self) -> bool {
-        locked(&self.opening).is_used != Some(false)
+        let opening = locked(&self.opening);
+        let is_blank = opening.is_blank && self.guard.is_open() && self.guard.last_slot().is_none();
+        opening.is_used != Some(false) && !is_blank
     }
 
     /// Why the directory has proved to be another's, if it was unread at the start. The node must stop.
@@ -110,6 +114,8 @@ impl Store {
                 locked(&self.hints).is_draining = is_draining;
                 self.announce(DiskNews::Draining(Ok(is_draining)));
                 locked(&self.health).is_listed = true;
+                opening.is_blank =
+                    !names.iter().any(|it| it == slots::NOTE.name || segment_number(it).is_some());
                 let is_sign =
                     |name: &String| name == identity::NAME || segment_number(name).is_some();
                 *opening.is_used.insert(names.iter().any(is_sign))
