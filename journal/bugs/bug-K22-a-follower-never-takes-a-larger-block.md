@@ -1,4 +1,4 @@
-# K22: after a lowered size limit, a new follower never takes a larger block (open)
+# K22: after a lowered size limit, a new follower never takes a larger block
 
 **Found by** the test of the operator's procedures.
 
@@ -6,4 +6,8 @@
 
 **Cause.** `Keeper::judge` takes an oversized header only with `Support::IncludesHonest`, and never with `ReliedOn`.
 
-**Test.** `tests/bugs/run K22`.
+**Fix.** A follower takes such a block if all its upstreams vouch for it. A rich validator still needs over a third of the stake, as is promised, and names the block as unobtainable.
+
+**Tests.** Its script, and `a_follower_takes_a_block_over_its_limit_that_all_its_upstreams_list`.
+
+**Cost.** Upstreams that all lie can fill a follower's room for blocks on trust with larger ones.

@@ -1,4 +1,4 @@
-# W198: a follower with one upstream down tells readers missing of a block that it holds (open)
+# W198: a follower with one upstream down tells readers missing of a block that it holds
 
 **Found by** the test of the operator's procedures.
 
@@ -6,4 +6,8 @@
 
 **Cause.** `Keeper::support` needs all upstreams for an unnamed header, so the slot stays `Age::Disputed`. The list then says "ask again", but `patience` in `handle/reader.rs` ends a reader with *missing*.
 
-**Test.** `tests/bugs/run W198`.
+**Fix.** A reader goes on waiting if the node keeps the block, and every live link vouches for its header.
+
+**Tests.** Its script, and `a_reader_waits_for_an_unnamed_block_that_its_follower_holds`.
+
+**Cost.** Such a reader waits until the upstream returns, the chain names the proposer, or its own timeout ends.

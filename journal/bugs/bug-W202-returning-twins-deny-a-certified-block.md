@@ -1,4 +1,4 @@
-# W202: twins that return after a takeover deny their spares' certified block (open)
+# W202: twins that return after a takeover deny their spares' certified block
 
 **Found by** the test of surveys.
 
@@ -6,4 +6,8 @@
 
 **Cause.** The fix of [W192](bug-W192-spares-deny-a-certified-block.md) covers disks that have stood by or retired. One that crashed while active still counts as remembering, though it knows that it has a twin.
 
-**Script.** `tests/bugs/surveys/twins_that_return_after_a_takeover_deny_their_spares_certified_block.py`
+**Fix.** A disk that had a twin when its last process ended counts as an emptied one too, until it has recovered.
+
+**Tests.** Its script, and `a_disk_is_outdated_if_it_is_a_copy_or_a_twin_may_have_had_its_key`.
+
+**Cost.** If most keys have spares and restart together while a validator is offline, earlier slots get "ask again" until it returns.

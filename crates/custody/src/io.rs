@@ -15,6 +15,8 @@ use crate::keeper::SupplyError;
 pub enum Subject {
     /// A root's latest.
     Root(Root),
+    /// A root's latest among those that this node has heard of, if there is one.
+    Any(Root),
     /// All of one slot.
     Slot(Slot),
     /// A root's in one slot.

@@ -255,12 +255,24 @@ impl Custody {
         self.dispute(now, members, Subject::Slot(slot), asked_at).is_some()
     }
 
+    /// True if this node keeps such a header's block, so that it must not call the slot missing.
+    pub fn holds_disputed(
+        &self,
+        now: Time,
+        members: &Membership,
+        slot: Slot,
+        proposer: Option<PublicKey>,
+    ) -> bool {
+        self.keeper().holds_disputed(&self.env(now, members), slot, proposer)
+    }
+
     /// True if the answer would say that there is no block, or none after a past slot's, and a quorum has not closed the question.
     fn is_denial(&self, now: Time, members: &Membership, subject: Subject) -> bool {
         match subject {
             Subject::Root(root) => {
                 self.keeper().facts(root, members).header.is_none_or(|it| it.slot < members.slot())
             }
+            Subject::Any(root) => self.keeper().facts(root, members).header.is_none(),
             Subject::Block(slot, root) => {
                 self.keeper().blocks(Some(root), Some(slot), 1, members).is_empty()
             }

@@ -166,7 +166,8 @@ impl Keeper {
                 };
                 !is_far
                     && (objection != Some(Dropped::ExtraRoot) || is_seconded())
-                    && objection != Some(Dropped::OversizedHeader)
+                    && (objection != Some(Dropped::OversizedHeader)
+                        || (cx.is_follower() && support == Support::ReliedOn))
                     && cx.members.held_keys().any(|&key| key == header.proposer)
             }
             Support::TooLittle => false,

@@ -167,12 +167,14 @@ fn signed_slots(news: &[Input]) -> BTreeSet<Slot> {
     claims.filter_map(|(claim, _)| claim.header()).map(|header| header.slot).collect()
 }
 
-/// True if the directory is a copy, or has left the key to a twin.
+/// True if the directory is a copy, or a twin may have had the key since its last process.
 fn is_outdated(news: &[Input], config: &Config) -> bool {
     news.iter().any(|input| {
         let Input::Grants(GrantNews::Read(Some(file))) = input else { return false };
         let role = file.annex.0.as_ref().map(|annex| annex.role);
-        file.origin != config.origin || matches!(role, Some(Role::Spare | Role::Retired))
+        file.origin != config.origin
+            || matches!(role, Some(Role::Spare | Role::Retired))
+            || (file.has_twin && role == Some(Role::Active))
     })
 }
 
@@ -232,4 +234,28 @@ fn open_store(
         None => Arc::new(swell_store::Directory::new(path)?),
     };
     Store::open(disk, &config.chain, &config.key, options)
+}
+
+#[cfg(test)]
+mod tests {
+    use swell_protocol::fixture::*;
+    use swell_protocol::wire::grants::{Annex, GrantFile, Trailing};
+
+    use super::*;
+
+    #[test]
+    fn a_disk_is_outdated_if_it_is_a_copy_or_a_twin_may_have_had_its_key() {
+        let config = config(ME);
+        let judge = |(origin, role, has_twin)| {
+            let (processes, unheard, is_final, grants) = Default::default();
+            let annex = Trailing(Some(Annex { role, ..Annex::default() }));
+            let file = GrantFile { origin, processes, unheard, has_twin, is_final, grants, annex };
+            is_outdated(&[Input::Grants(GrantNews::Read(Some(file.into())))], &config)
+        };
+        let (own, other) = (config.origin, places::origin(".".as_ref()));
+        assert_eq!([(own, Role::Active, false), (own, Role::Sole, true)].map(judge), [false; 2]);
+        let twinned = [Role::Active, Role::Spare, Role::Retired].map(|role| (own, role, true));
+        assert_eq!(twinned.map(judge), [true; 3], "a twin may have taken over");
+        assert!(judge((other, Role::Active, false)));
+    }
 }

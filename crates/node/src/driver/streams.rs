@@ -119,6 +119,7 @@ impl Driver {
         match is_heard {
             Some(true) if !is_disputed => Age::Over,
             None | Some(false) if !is_closed => Age::Open,
+            _ if is_disputed && self.swarm().holds_disputed(slot, proposer) => Age::Open,
             _ if is_disputed => Age::Disputed,
             None => Age::Closing,
             Some(_) => Age::Unheard,

@@ -109,7 +109,7 @@ impl Node {
     ) -> Result<AnyCertificate, Error> {
         let deadline = Instant::now() + timeout.min(MAX_TIMEOUT);
         let (root, place) = wanted;
-        let subject = place.map_or(Subject::Root(root), |(slot, _)| Subject::Block(slot, root));
+        let subject = place.map_or(Subject::Any(root), |(slot, _)| Subject::Block(slot, root));
         let is_known = move |driver: &mut Driver| {
             place
                 .and_then(|(slot, proposer)| driver.swarm().header_in(slot, root, proposer))

@@ -212,3 +212,32 @@ async fn a_restarted_follower_reports_a_missed_slot_of_bytes_that_it_has_saved()
         swell_node::Event::Available { slot: 4, .. }
     ) {}
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_waits_for_an_unnamed_block_that_its_follower_holds() {
+    let cluster = Cluster::new(STAKED + 1);
+    let set = Cluster::set(0, &cluster.validators[..STAKED]).taking(swell_node::Turns::Told);
+    let start = |at| cluster.builder_in(at, set.clone()).other_followers(1).start().unwrap();
+    let mut nodes = Vec::from_iter((0..STAKED).map(start));
+    advance(&nodes, 1).await;
+    for node in &nodes {
+        node.set_proposer(1, key(0).public()).await.unwrap();
+    }
+    ready(&nodes).await;
+    let publication = nodes[0].publish(1, block(1, 1000)).await.unwrap();
+    assert_everywhere(&nodes, publication.root(), &block(1, 1000)).await;
+    publication.dispersed(PATIENCE).await.unwrap();
+    advance(&nodes, 20).await;
+    nodes.pop().unwrap().shutdown().await;
+    let upstreams = (1..STAKED).map(|at| Upstream { key: key(at).public(), address: None });
+    let follower =
+        cluster.builder_in(STAKED, set.clone()).follow(upstreams).slot(20).start().unwrap();
+    follower.ready().await.unwrap();
+    let mut reader = follower.read_stream(1, None);
+    let early = tokio::time::timeout(Duration::from_secs(7), reader.next()).await;
+    assert!(early.is_err(), "{early:?}");
+    let returned = start(STAKED - 1);
+    returned.advance_slot(20).await.unwrap();
+    let part = tokio::time::timeout(4 * PATIENCE, reader.next()).await.unwrap().unwrap();
+    assert!(matches!(part, swell_node::StreamPart::Slice(_)), "{part:?}");
+}

@@ -358,6 +358,11 @@ impl Swarm {
         self.custody.doubts_slot(self.now, self.members(), slot)
     }
 
+    /// True if this node keeps such a header's block, so that it must not call the slot missing.
+    pub fn holds_disputed(&self, slot: Slot, proposer: Option<PublicKey>) -> bool {
+        self.custody.holds_disputed(self.now, self.members(), slot, proposer)
+    }
+
     /// The input that settles a header which a question of this time must wait for, if there is one.
     pub fn dispute(
         &self,

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use swell_types::wire::repair::Slots;
-use swell_types::{Slot, Time};
+use swell_types::{PublicKey, Slot, Time};
 
 use super::Proof;
 use crate::cx::Env;
@@ -49,7 +49,7 @@ impl Keeper {
                 let own = self.candidates.iter().filter(|it| it.header.slot == slot && counts(it));
                 own.filter(|it| self.is_unjudged(cx, it)).find_map(|it| dispute(it, Proof::Denial))
             }
-            Subject::Root(root) => {
+            Subject::Root(root) | Subject::Any(root) => {
                 let given =
                     self.ledger.get(root).and_then(|it| it.header(cx.members)).map(|it| it.slot);
                 let later = self.candidates.of(root).filter(|it| Some(it.header.slot) > given);
@@ -60,6 +60,19 @@ impl Keeper {
                     .find_map(|it| dispute(it, self.proof_against(cx, it)))
             }
         }
+    }
+
+    /// True if this node keeps the block of a header that it cannot judge, and every link vouches for that.
+    /// One honest link that lacks the header makes it false, so that no liar can keep a reader waiting.
+    pub(crate) fn holds_disputed(&self, cx: &Env, slot: Slot, proposer: Option<PublicKey>) -> bool {
+        let is_its = |it: &&Candidate| {
+            it.header.slot == slot && proposer.is_none_or(|key| key == it.header.proposer)
+        };
+        self.candidates.iter().filter(is_its).any(|it| {
+            self.is_unjudged(cx, it)
+                && self.ledger.get(it.header.id().root).is_some()
+                && cx.live_peers().all(|peer| it.vouchers.contains(peer.0))
+        })
     }
 
     /// True if a peer vouches for a header before this slot that this node has not accepted.

@@ -22,7 +22,7 @@ use crate::keeper::expiry::is_slot_guessed;
 use crate::repair::Candidate;
 
 /// A node notices within this time that it has been cut off.
-const NOTICE_TIME: Duration = Duration::from_secs(5);
+pub const NOTICE_TIME: Duration = Duration::from_secs(5);
 /// With more doubts of one kind than this, the oldest two are merged.
 const MAX_DOUBTS: usize = 6;
 /// A large set's sample rules out a header if one in so many vouches for it at most, by number and by stake.

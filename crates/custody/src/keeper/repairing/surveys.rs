@@ -3,15 +3,20 @@
 //! A *survey* shows a node every header that a quorum had when it began. At most validators, any
 //! [check](super::knowledge) is one. But a follower, or a validator whose links are no quorum, goes by peers that may
 //! not have noticed a cut yet. So it asks them for a survey of their own, and reads their lists when that has ended.
+//!
+//! In a large set, peers speak for their links, and that word can be older than a cut. The node's own links are then
+//! its sample: while many of them are silent, it waits until its peers must have noticed too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use swell_types::quorum::{self, Weight};
 use swell_types::seam::Command;
 use swell_types::wire::List;
 use swell_types::wire::repair::{HEADERS_PER_RELAYED_PAGE, Repair};
-use swell_types::{Checked, Header, Offence, PeerId, Time, quorum};
+use swell_types::{Checked, Header, Offence, PeerId, Time};
 
+use super::doubts::NOTICE_TIME;
 use super::knowledge::{Check, relies_on_links};
 use super::{LIST_PATIENCE, Repairing};
 use crate::cx::{Cx, Env};
@@ -22,6 +27,9 @@ use crate::repair::Fate;
 /// The first choice has this long: a follower's best upstream, or a validator's own links if they are a quorum.
 /// Then every link is asked, and again this often.
 const PATIENCE: Duration = Duration::from_millis(500);
+
+/// In a large set, one link in so many may be silent. Those who could certify a block unheard would be a third.
+const SILENT_LINKS: usize = 4;
 
 #[derive(Clone, Debug)]
 struct Survey {
@@ -89,7 +97,8 @@ impl Surveys {
 }
 
 pub fn is_any_check_a_survey(cx: &Env) -> bool {
-    !cx.is_follower() && (!relies_on_links(cx) || quorum::is_own(cx.members))
+    let is_first_hand = !relies_on_links(cx) && !quorum::is_large(cx.quorum.epoch());
+    !cx.is_follower() && (is_first_hand || quorum::is_own(cx.members))
 }
 
 /// True if a validator's live links can show it a quorum's lists.
@@ -98,7 +107,7 @@ fn links_to_quorum(cx: &Env) -> bool {
 }
 
 impl Keeper {
-    /// Takes the next steps of the survey, at a node that relies on its links.
+    /// Takes the next steps of the survey, unless the check is enough.
     pub(super) fn run_survey(&mut self, cx: &mut Cx) {
         let (now, state) = (cx.now, &mut self.repairing);
         let survey = state.knowledge.surveys.running.take();
@@ -192,7 +201,11 @@ impl Survey {
         if now - self.round_at >= PATIENCE {
             (self.asked, self.round_at) = (BTreeSet::new(), now);
         }
-        let asks_all = now - since >= PATIENCE || !(cx.is_follower() || links_to_quorum(cx));
+        let is_late = now - since >= PATIENCE;
+        let asks_all = match cx.is_follower() {
+            true => is_late,
+            false => relies_on_links(cx) && (is_late || !links_to_quorum(cx)),
+        };
         for peer in cx.live_peers() {
             let answered_at = self.answered.get(&peer).copied();
             if answered_at.is_none()
@@ -215,8 +228,16 @@ impl Survey {
         let is_read = |peer, since| state.blocks.coverage(peer, since).is_some();
         let has_surveyed = |peer| self.answered.get(&peer).is_some_and(|&at| is_read(peer, at));
         let is_at_first_hand = || {
+            let (epoch, since) = (cx.quorum.epoch(), self.check.since);
+            // A link that has just ceased to be live counts too, since peers may not have told of theirs yet.
+            let all =
+                || cx.links.all.iter().map(|it| it.peer).filter(|&it| !links::is_follower(it));
+            let silent = || all().filter(|&peer| !is_read(peer, since));
+            let are_few_silent = SILENT_LINKS * silent().count() <= all().count()
+                && !Weight::of(epoch, silent()).includes_honest();
             !cx.is_follower()
-                && cx.reaches_quorum(cx.quorum.epoch(), |peer| is_read(peer, self.check.since))
+                && (!quorum::is_large(epoch) || are_few_silent || cx.now - since >= NOTICE_TIME)
+                && cx.reaches_quorum(epoch, |peer| is_read(peer, since))
         };
         state.knowledge.has_checked_since(self.check.since)
             && (state.are_enough_sure(cx, has_surveyed) || is_at_first_hand())

@@ -226,6 +226,51 @@ fn a_validator_behind_nat_denies_no_header_before_its_links_have_noticed_a_cut()
 }
 
 #[test]
+fn a_large_sets_minority_denies_no_header_before_it_has_noticed_a_cut() {
+    let mut net = Net::new(140, 0, by_default);
+    net.run(5);
+    // The first 85 hear only each other, and their other links stay up.
+    net.tamper = |_, (from, to), message| {
+        if (from < 85) != (to < 85) {
+            *message = Repair::Located { id: 0, positions: Default::default() }.into();
+        }
+        (from, to)
+    };
+    let root = published(&mut net, 85..140);
+    net.pause(Duration::from_millis(1));
+    let asked_at = net.now;
+    for node in (0..8).flat_map(|_| 1..11) {
+        net.input(node, Input::Check);
+        let (custody, members) = net.nodes[node].process.as_ref().unwrap();
+        let waits = custody.dispute(net.now, members, crate::Subject::Root(root), asked_at);
+        assert!(waits.is_some() || net.header(node, root) != Ok(None), "it is denied");
+        if node == 10 {
+            net.tick();
+        }
+    }
+    net.tamper = |_, ends, _| ends;
+    assert_eq!(first_answer(&mut net, 1, unknown(), 1), None);
+}
+
+#[test]
+fn a_large_set_denies_a_header_while_three_in_ten_are_silent_or_down() {
+    let mut net = Net::new(140, 0, by_default);
+    net.run(5);
+    net.tamper = |_, ends, message| {
+        if let (98.., Control::Repair { message: it @ Repair::Page { .. } }) = (ends.0, message) {
+            *it = Repair::Located { id: 0, positions: Default::default() };
+        }
+        ends
+    };
+    assert_eq!(first_answer(&mut net, 1, unknown(), 1), None);
+    (98..140).for_each(|node| net.stop(node));
+    net.run(10);
+    let asked_at = net.now;
+    assert_eq!(first_answer(&mut net, 2, unknown(), 1), None);
+    assert!(net.now - asked_at <= Duration::from_secs(1));
+}
+
+#[test]
 fn a_validator_that_relies_on_its_links_denies_a_header_while_some_are_down() {
     for (count, is_outside) in [(10, false), (10, true), (140, true)] {
         let mut net = Net::new(count, if is_outside { 0 } else { 5 }, by_default);
@@ -251,4 +296,16 @@ fn a_node_that_has_not_noticed_a_cut_gives_no_older_header() {
     assert!(custody.dispute(net.now, members, crate::Subject::Root(root), net.now).is_some());
     net.release(3);
     assert_eq!(first_answer(&mut net, 3, root, 2), Some(2));
+}
+
+#[test]
+fn a_known_blocks_certificate_waits_for_no_survey() {
+    let mut net = Net::new(4, 0, by_default);
+    let root = published(&mut net, 0..4);
+    net.advance(1);
+    net.tick();
+    let (custody, members) = net.nodes[3].process.as_ref().unwrap();
+    let waits =
+        |root| custody.dispute(net.now, members, crate::Subject::Any(root), net.now).is_some();
+    assert_eq!([root, unknown()].map(waits), [false, true]);
 }

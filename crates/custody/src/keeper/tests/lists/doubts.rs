@@ -471,3 +471,23 @@ fn a_node_that_validators_behind_nat_cannot_reach_relies_on_its_links() {
     net.run(1);
     assert_never_denied(&mut net, 0..1, unknown());
 }
+
+#[test]
+#[should_panic(expected = "denied by")]
+fn known_issue_large_liars_a_node_that_is_cut_off_with_liars_denies_no_header() {
+    let mut net = Net::new(140, 0, by_default);
+    net.run(5);
+    // The last node's 40 companions say that they are linked to everybody.
+    net.tamper = |_, ends, message| {
+        if let (99..139, Control::Lookup { message: Lookup::Linked { positions, .. } }) =
+            (ends.0, message)
+        {
+            positions.0 = (0..140).collect();
+        }
+        ends
+    };
+    split(&mut net, 99..140);
+    let root = published(&mut net, 0..99);
+    net.run(10);
+    assert_never_denied(&mut net, 139..140, root);
+}

@@ -427,12 +427,24 @@ fn a_follower_whose_chain_lags_denies_no_header_of_a_later_slot() {
     let node = tree.follow(&[3]);
     tree.net.advance(8);
     let root = published(&mut tree.net, 0..4);
+    tree.net.nodes[3].followers.values_mut().for_each(Vec::clear);
     tree.net.pause(Duration::from_millis(1));
     tree.input(node, Input::Check);
     let Follower { custody, members, .. } = &tree.followers[0];
     assert_eq!(custody.header(tree.net.now, members, root), Err(Absence::CatchingUp));
     tree.run(5);
     assert_eq!(tree.header(node, root), Ok(Some(9)));
+}
+
+#[test]
+fn a_follower_takes_a_block_over_its_limit_that_all_its_upstreams_list() {
+    let mut tree = Tree::new(Net::new(4, 0, by_default));
+    let root = published(&mut tree.net, 0..4);
+    tree.net.configure = |config| config.max_block_bytes = 10;
+    (0..4).for_each(|node| tree.net.restart(node));
+    tree.net.advance(10);
+    let node = tree.follow(&[1, 2]);
+    assert_eq!(tree.header(node, root), Ok(Some(1)));
 }
 
 #[test]
