@@ -1,6 +1,6 @@
-"""As in S39, validator 0 signs slot 6 while it is cut off with validator 1, and crashes. A backup is
-copied over its files. It starts, and warns that its guard is old. It is then stopped cleanly, and
-started on an empty directory. It reaches validators 2 and 3, and signs slot 6 again.
+"""As in S39, validator 0 signs slot 6 while it is cut off with validator 1, and crashes. A backup
+is copied over its files. It starts, and warns that its guard is old. It is then stopped cleanly,
+and started on an empty directory. It reaches validators 2 and 3, and signs slot 6 again.
 
 Promise: P41 (an honest key never signs two roots for a slot).
 
