@@ -321,11 +321,16 @@ fn old_claims_keep_the_retention_under_which_they_were_migrated() {
 /// What the first start with a retention of `own` makes of claims with none, which were saved under `earlier` in these
 /// slots: their retention, also after a restart, and the slot before which all have expired.
 fn after_upgrade(earlier: u64, processes: &[Vec<Slot>], own: u64) -> (u64, Slot) {
+    after_overruns(earlier, &Vec::from_iter(processes.iter().map(|it| (earlier, it.clone()))), own)
+}
+
+/// Each process fills its segments as under a retention of its own.
+fn after_overruns(earlier: u64, processes: &[(u64, Vec<Slot>)], own: u64) -> (u64, Slot) {
     use swell_protocol::custody::{DiskNews, Input, Promise};
     let options = |retained_slots| swell_store::Options { retained_slots, ..Default::default() };
     let (disk, mut outcomes) = (MemoryDisk::default(), Vec::new());
-    for slots in processes {
-        let store = Store::open(Arc::new(disk.clone()), &chain(), &crate::key(), options(earlier));
+    for (width, slots) in processes {
+        let store = Store::open(Arc::new(disk.clone()), &chain(), &crate::key(), options(*width));
         let store = store.unwrap();
         for &slot in slots {
             let block = Block::new(slot, 100);
@@ -369,6 +374,27 @@ fn old_claims_keep_a_longer_retention_that_their_segments_show() {
 fn slots_that_had_expired_under_a_shorter_retention_stay_expired() {
     let (slots, deleted_before) = after_upgrade(100, &[Vec::from_iter(1..=180)], 1000);
     assert!(slots == 1000 && (72..=80).contains(&deleted_before), "{deleted_before}");
+}
+
+#[test]
+fn a_segment_that_was_overrun_shows_no_longer_retention() {
+    for [before, overrun, after] in
+        [[1..20, 20..50, 50..52], [1..5, 5..40, 40..60], [1..30, 30..200, 200..202]]
+    {
+        let processes = [(100, before), (20_000, overrun), (100, after)];
+        let processes = processes.map(|(width, slots)| (width, Vec::from_iter(slots)));
+        assert_eq!(after_overruns(100, &processes, 100), (100, 0));
+    }
+}
+
+#[test]
+fn frequent_restarts_expire_no_slot_that_the_directory_still_has() {
+    for (first, last) in [(1, 400), (700, 1100), (1, 1400)] {
+        let slots = Vec::from_iter(first..last);
+        let processes = Vec::from_iter(slots.chunks(16).map(<[Slot]>::to_vec));
+        let (slots, deleted_before) = after_upgrade(1000, &processes, 1000);
+        assert!(slots == 1000 && deleted_before <= last.saturating_sub(1000), "{deleted_before}");
+    }
 }
 
 #[test]

@@ -3,6 +3,9 @@
 //! Those releases began a new segment once a save was 8% of the retention past the segment's first. So a wide
 //! segment proves a long retention, and a row of narrow ones a short one. The ages of blocks prove nothing,
 //! since a stop, a jump or a pin also keeps a block.
+//!
+//! A restart also began a segment, and a process that could create no file went on filling its last. So the rest of
+//! the directory must agree.
 
 use std::ops::RangeInclusive;
 
@@ -22,6 +25,8 @@ const LEAST_SEGMENTS: usize = 9;
 pub(crate) struct Extent {
     /// The slot of its first append, if that was of a published block.
     first: Option<Slot>,
+    /// The latest slot of its claims.
+    last: Slot,
     /// The most slots that a run of appends of ever later published blocks has spanned.
     width: u64,
     is_full: bool,
@@ -37,7 +42,7 @@ impl Extent {
         {
             return None;
         }
-        let mut extent = Self { first: None, width: 0, is_full: bytes >= SEGMENT_BYTES };
+        let mut extent = Self { first: None, last: 0, width: 0, is_full: bytes >= SEGMENT_BYTES };
         let (mut highest, mut run) = (0, Vec::<Slot>::new());
         for append in manifests.chunk_by(|a, b| a.synced_bytes == b.synced_bytes) {
             let claims = || append.iter().flat_map(|it| &it.claims).map(|(claim, _)| claim);
@@ -55,7 +60,7 @@ impl Extent {
                 extent.width = extent.width.max(highest - run[0]);
             }
         }
-        Some(extent)
+        Some(Self { last: highest, ..extent })
     }
 }
 
@@ -64,9 +69,25 @@ fn least_for(width: u64) -> u64 {
     (width / segment_slots(100) + 1).saturating_mul(100)
 }
 
-/// The slots that the earlier retention can have spanned, by the segments in the order of their numbers.
-pub(crate) fn retention(extents: &[Extent]) -> RangeInclusive<u64> {
+/// True if a segment has ended just where the `own` retention would end it, and with no pause of the chain or the node.
+fn has_ended_as_under(own: u64, extents: &[Extent]) -> bool {
+    let dated = Vec::from_iter(extents.iter().filter_map(|it| Some((it.first?, it.last))));
+    dated.windows(2).any(|pair| {
+        let ((first, last), next) = (pair[0], pair[1].0);
+        let end = first.saturating_add(segment_slots(own));
+        last < end && (end..last.saturating_add(segment_slots(own))).contains(&next)
+    })
+}
+
+/// The slots that the earlier retention can have spanned, by the segments in the order of their numbers. A directory
+/// that has deleted blocks still has those of a whole retention, which are `held` slots.
+pub(crate) fn retention(extents: &[Extent], own: u64, held: Option<u64>) -> RangeInclusive<u64> {
     let least = least_for(extents.iter().map(|it| it.width).max().unwrap_or(0));
+    if least > own
+        && (has_ended_as_under(own, extents) || held.is_some_and(|it| it < least - least / 8))
+    {
+        return own..=own;
+    }
     let firsts = Vec::from_iter(extents.iter().filter_map(|it| it.first));
     let steps = firsts.windows(2).filter_map(|pair| pair[1].checked_sub(pair[0]));
     let is_shown = steps.clone().filter(|&step| step >= segment_slots(100)).count() + 1

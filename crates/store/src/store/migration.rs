@@ -31,14 +31,20 @@ impl Store {
 
     /// Settles the retention of the claims that have none, unless an earlier process has done so. If the layout of their
     /// segments proves a longer one, they get the longest that it allows. If it proves a shorter one, the slots that
-    /// had expired then stay expired.
+    /// have been deleted stay expired.
     pub(crate) fn settle_old_retention(&self, own: Promise) {
-        let (options, mut index) = (self.custody.options, self.custody.index());
-        let extents = Vec::from_iter(std::mem::take(&mut index.old_extents).into_values());
-        if index.old_promise != Promise::default() || !index.has_old_claims {
+        if self.custody.index().old_promise != Promise::default()
+            || !self.custody.index().has_old_claims
+        {
             return;
         }
-        let (least, most) = layout::retention(&extents).into_inner();
+        let (has_deleted, told) = (locked(&self.tombstones).has_any(), self.told());
+        let (options, mut index) = (self.custody.options, self.custody.index());
+        let extents = Vec::from_iter(std::mem::take(&mut index.old_extents).into_values());
+        let held = index.published_slots().filter(|_| has_deleted);
+        let held = held.map(|(first, last)| (first, last.max(told.unwrap_or(0))));
+        let count = held.map(|(first, reached)| reached - first);
+        let (least, most) = layout::retention(&extents, options.retained_slots, count).into_inner();
         (index.old_promise, index.is_mark_due) = (own, true);
         if least > options.retained_slots {
             let most = most.min(Config::RETENTIONS.end().saturating_mul(options.rounds));
@@ -48,14 +54,11 @@ impl Store {
             index.old_promise = Promise { slots, time, ..own };
             index.report_again();
         } else if most < options.retained_slots
-            && let Some((first, last)) = index.published_slots()
+            && let Some((first, reached)) = held
         {
             drop(index);
             let mut hints = locked(&self.hints);
-            let reached = hints.slots.told.map_or(last, |told| told.max(last));
-            // A long claim keeps its segment, with the expired claims beside it.
-            let slot = first.clamp(reached.saturating_sub(most), reached.saturating_sub(least));
-            let slot = slot.max(hints.slots.deleted_before);
+            let slot = first.min(reached.saturating_sub(least)).max(hints.slots.deleted_before);
             hints.slots.deleted_before = slot;
             drop(hints);
             self.announce(DiskNews::DeletedBefore(slot));
