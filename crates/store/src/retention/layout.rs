@@ -69,14 +69,15 @@ fn least_for(width: u64) -> u64 {
     (width / segment_slots(100) + 1).saturating_mul(100)
 }
 
-/// True if a segment has ended just where the `own` retention would end it, and with no pause of the chain or the node.
-fn has_ended_as_under(own: u64, extents: &[Extent]) -> bool {
+/// The number of segments that have ended just where this retention would end them, with no pause of the chain or the node.
+fn ended_as_under(retention: u64, extents: &[Extent]) -> usize {
     let dated = Vec::from_iter(extents.iter().filter_map(|it| Some((it.first?, it.last))));
-    dated.windows(2).any(|pair| {
+    let has_ended = |pair: &&[(Slot, Slot)]| {
         let ((first, last), next) = (pair[0], pair[1].0);
-        let end = first.saturating_add(segment_slots(own));
-        last < end && (end..last.saturating_add(segment_slots(own))).contains(&next)
-    })
+        let end = first.saturating_add(segment_slots(retention));
+        last < end && (end..last.saturating_add(segment_slots(retention))).contains(&next)
+    };
+    dated.windows(2).filter(has_ended).count()
 }
 
 /// The slots that the earlier retention can have spanned, by the segments in the order of their numbers. A directory
@@ -84,15 +85,19 @@ fn has_ended_as_under(own: u64, extents: &[Extent]) -> bool {
 pub(crate) fn retention(extents: &[Extent], own: u64, held: Option<u64>) -> RangeInclusive<u64> {
     let least = least_for(extents.iter().map(|it| it.width).max().unwrap_or(0));
     if least > own
-        && (has_ended_as_under(own, extents) || held.is_some_and(|it| it < least - least / 8))
+        && (ended_as_under(own, extents) > 0 || held.is_some_and(|it| it < least - least / 8))
     {
         return own..=own;
     }
     let firsts = Vec::from_iter(extents.iter().filter_map(|it| it.first));
     let steps = firsts.windows(2).filter_map(|pair| pair[1].checked_sub(pair[0]));
-    let is_shown = steps.clone().filter(|&step| step >= segment_slots(100)).count() + 1
-        >= LEAST_SEGMENTS
-        && !extents.iter().any(|it| it.is_full);
-    let most = steps.max().map(|step| least_for(step) - 1);
-    least..=most.filter(|&most| is_shown && most >= least).unwrap_or(u64::MAX)
+    let count = steps.clone().filter(|&step| step >= segment_slots(100)).count() + 1;
+    let most = match () {
+        _ if extents.iter().any(|it| it.is_full) => None,
+        _ if count >= LEAST_SEGMENTS => steps.max().map(|step| least_for(step) - 1),
+        // Restarts are unlikely to end two of the widest segments at the very slot.
+        _ if least > own && ended_as_under(least, extents) >= 2 => Some(least.saturating_add(99)),
+        _ => None,
+    };
+    least..=most.filter(|&most| most >= least).unwrap_or(u64::MAX)
 }
