@@ -1,4 +1,4 @@
-# C154: a guessed retention stalls a young disk's drain (open)
+# C154: a guessed retention stalls a young disk's drain
 
 **Found by** the test of the fixes to custody.
 
@@ -6,4 +6,10 @@
 
 **Cause.** With one wide segment among fewer than nine, `settle_old_retention` gives the longest retention that there is. `Keeper::grant` refuses a term so far beyond its own.
 
-**Test.** `tests/bugs/run C154`.
+**Fix.** Two segments that have ended at the very slot that the widest suggests now bound the retention too. The plain upgrade is mended with C149.
+
+**Test.** Its script, also with `--before`, and `old_claims_keep_a_longer_retention_that_their_segments_show`.
+
+**Cost.** None.
+
+**What is left.** A disk with fewer segments, or with full ones, still takes 20,000 slots if the upgrade lowers the retention. Its drain waits, since handing over for less could cut a confirmed term. Test: `known_issue_upgrade_retention_a_young_…`.

@@ -1,4 +1,4 @@
-# C155: a half-sent block stalls a drain behind NAT (open)
+# C155: a half-sent block stalls a drain behind NAT
 
 **Found by** the test of the fixes to custody.
 
@@ -6,4 +6,8 @@
 
 **Cause.** `Keeper::name_parts` names a part only on links. Offers also go as letters, and parts do not.
 
-**Test.** `tests/bugs/run C155`.
+**Fix.** They now do.
+
+**Test.** Its script, and `a_drain_hands_over_a_part_by_letter`.
+
+**Cost.** A signature for each such part and confirmer, every second.

@@ -13,6 +13,6 @@ The old claims then get the longest that the steps between segments allow, or 20
 
 **Test.** Its script, also with `--old` and `--young`, and `old_claims_keep_a_longer_retention_that_their_segments_show`. `gaps_restarts_and_repairs_show_no_other_retention` guards the plain upgrade.
 
-**Cost.** After such an upgrade, the old blocks can stay for 20,000 slots, and an old supply holds up its node's drain for as long. So they can after a plain one, if the earlier release could not create a file and went on filling its last.
+**Cost.** After such an upgrade, the old blocks can stay for 20,000 slots, and an old supply holds up its node's drain for as long.
 
 **What is left.** [Directories that show nothing](../losses-that-remain.md#a-retention-that-is-lowered-at-the-upgrade-itself): with few blocks, with a retention lowered within its hundred, or whose segments reach 256 MB first.

@@ -8,10 +8,10 @@
 
 **What failed.** We first took the slots before the oldest published block for deleted in every upgrade. A plain one then called retained slots expired (W168).
 
-**Fix.** That is now done only if the segments prove a shorter retention, as for L65: nine or more, none full, each begun sooner than the new retention allows. A restart also begins a segment, but it would have to have ended every one.
+**Fix.** That is now done only if the segments prove a shorter retention, as for L65: nine or more, none full, each begun sooner than the new retention allows. A restart also begins a segment, so no slot from the oldest block on is taken for deleted (W204).
 
 **Test.** Its script, and `slots_that_had_expired_under_a_shorter_retention_stay_expired`.
 
 **Cost.** None.
 
-**What is left.** Directories with fewer segments, or full ones. Test: `known_issue_upgrade_retention_slots_…`.
+**What is left.** Directories with fewer segments, full ones, or an old one that a pin has kept. Test: `known_issue_upgrade_retention_slots_…`.

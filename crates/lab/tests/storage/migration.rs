@@ -430,3 +430,11 @@ fn known_issue_upgrade_retention_slots_stay_expired_under_one_that_the_first_sta
     let (_, deleted_before) = after_upgrade(100, &[Vec::from_iter((1..1000).step_by(90))], 1000);
     assert!(deleted_before > 800, "nothing shows the earlier retention");
 }
+
+/// One wide segment shows that the retention was longer, and not by how much.
+#[test]
+#[should_panic(expected = "it takes the longest")]
+fn known_issue_upgrade_retention_a_young_disk_keeps_old_claims_no_longer_than_its_peers() {
+    let (slots, _) = after_upgrade(200, &[Vec::from_iter(190..205)], 100);
+    assert!(slots < 300, "it takes the longest");
+}
