@@ -1,4 +1,4 @@
-# C153: after a longer cut, an emptied node still refuses the set in force (open)
+# C153: after a longer cut, an emptied node still refuses the set in force
 
 **Found by** the test of surveys.
 
@@ -6,4 +6,8 @@
 
 **Cause.** The fix of [C138](bug-C138-the-next-set-shuts-out-the-set-in-force.md) waits 5 s for the peers' word, and then refuses for good even if it has heard none.
 
-**Script.** `tests/bugs/surveys/an_emptied_node_whose_peers_are_seconds_away_refuses_the_set_in_force.py`
+**Fix.** A validator that has heard no peer says "ask again".
+
+**Tests.** Its script, and `a_new_disk_that_gets_the_next_set_first_takes_the_one_in_force`.
+
+**Cost.** Such a node cannot tell its chain that a set really is out of order.

@@ -173,6 +173,7 @@ fn is_outdated(news: &[Input], config: &Config) -> bool {
         let Input::Grants(GrantNews::Read(Some(file))) = input else { return false };
         let role = file.annex.0.as_ref().map(|annex| annex.role);
         file.origin != config.origin
+            || file.annex.0.as_ref().is_some_and(|annex| annex.guard != config.guard)
             || matches!(role, Some(Role::Spare | Role::Retired))
             || (file.has_twin && role == Some(Role::Active))
     })
@@ -245,17 +246,20 @@ mod tests {
 
     #[test]
     fn a_disk_is_outdated_if_it_is_a_copy_or_a_twin_may_have_had_its_key() {
-        let config = config(ME);
-        let judge = |(origin, role, has_twin)| {
+        let mut config = config(ME);
+        let judge_with = |config: &Config, (origin, role, has_twin)| {
             let (processes, unheard, is_final, grants) = Default::default();
             let annex = Trailing(Some(Annex { role, ..Annex::default() }));
             let file = GrantFile { origin, processes, unheard, has_twin, is_final, grants, annex };
-            is_outdated(&[Input::Grants(GrantNews::Read(Some(file.into())))], &config)
+            is_outdated(&[Input::Grants(GrantNews::Read(Some(file.into())))], config)
         };
+        let judge = |file| judge_with(&config, file);
         let (own, other) = (config.origin, places::origin(".".as_ref()));
         assert_eq!([(own, Role::Active, false), (own, Role::Sole, true)].map(judge), [false; 2]);
         let twinned = [Role::Active, Role::Spare, Role::Retired].map(|role| (own, role, true));
         assert_eq!(twinned.map(judge), [true; 3], "a twin may have taken over");
         assert!(judge((other, Role::Active, false)));
+        config.guard = other;
+        assert!(judge_with(&config, (own, Role::Active, false)), "its files are copies");
     }
 }

@@ -43,7 +43,10 @@ impl Node {
             false => self.check_new_set(&permit, set).await?,
         };
         if source == Source::Chain && !is_in_use && !has_only_file {
-            self.await_peers_word(move |driver| driver.check_order(slot).is_ok()).await?;
+            let fits = self.await_peers_word(move |driver| driver.check_order(slot).is_ok());
+            if !fits.await? && self.ask(|driver| driver.awaits_first_peer()).await? {
+                return Err(Error::CatchingUp);
+            }
         }
         let found = match has_only_file {
             true => {

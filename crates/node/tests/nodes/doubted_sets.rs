@@ -268,6 +268,8 @@ async fn a_new_disk_that_gets_the_next_set_first_takes_the_one_in_force() {
     std::fs::remove_dir_all(cluster.data_dir(0)).unwrap();
     let node = cluster.builder(0).start().unwrap();
     node.set_validators(led_by(&cluster, 20, 2)).await.unwrap();
+    let alone = node.set_validators(in_force.clone()).await.unwrap_err();
+    assert!(alone.is_transient(), "{alone:?}");
     let peers_return = async {
         tokio::time::sleep(Duration::from_millis(200)).await;
         Vec::from_iter((1..4).map(|index| cluster.builder(index).slot(10).start().unwrap()))

@@ -207,6 +207,14 @@ impl Driver {
         if may_be_left_out { Ok(()) } else { self.sets.check_order(slot) }
     }
 
+    /// True if this node's set has other validators, and none has said which sets it has.
+    pub fn awaits_first_peer(&self) -> bool {
+        let members = self.swarm().live().members();
+        !members.is_outside()
+            && members.count_others(members.current_epoch()) > 0
+            && self.swarm().epochs_of_peers().is_empty()
+    }
+
     /// Whether it is outvoted by a set that it was never given, and that begins at this slot or later. A
     /// node that was restored may have been given later ones first.
     fn has_gap_from(&self, slot: Slot) -> bool {
