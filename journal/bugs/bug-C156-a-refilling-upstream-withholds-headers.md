@@ -1,4 +1,4 @@
-# C156: a ready follower withholds every past header while its upstream refills (open)
+# C156: a ready follower withholds every past header while its upstream refills
 
 **Found by** the test of surveys.
 
@@ -6,4 +6,8 @@
 
 **Cause.** A past slot's header waits for a [survey](../surveys.md), and an upstream ends no list for a follower while it awaits any block.
 
-**Script.** `tests/bugs/surveys/a_ready_follower_withholds_every_past_header_while_its_upstream_refills.py`
+**Fix.** While an upstream says that it cannot end its list, a follower gives a header that it has without a survey. It still denies none.
+
+**Tests.** Its script, and `a_follower_gives_a_past_header_while_its_upstream_refills`.
+
+**Cost.** If that upstream is also cut off, or lies, the header can be a root's older one, as it could before surveys.

@@ -269,9 +269,9 @@ impl Custody {
     /// True if the answer would say that there is no block, or none after a past slot's, and a quorum has not closed the question.
     fn is_denial(&self, now: Time, members: &Membership, subject: Subject) -> bool {
         match subject {
-            Subject::Root(root) => {
-                self.keeper().facts(root, members).header.is_none_or(|it| it.slot < members.slot())
-            }
+            Subject::Root(root) => self.keeper().facts(root, members).header.is_none_or(|it| {
+                it.slot < members.slot() && !self.keeper().has_refilling_upstream(now)
+            }),
             Subject::Any(root) => self.keeper().facts(root, members).header.is_none(),
             Subject::Block(slot, root) => {
                 self.keeper().blocks(Some(root), Some(slot), 1, members).is_empty()

@@ -157,6 +157,9 @@ impl Keeper {
         }
         let is_awaited = state.awaits_list(cx, peer);
         state.answered_at = Some(cx.now);
+        if cx.is_follower() && sequel == Sequel::Unread {
+            state.refused_at = Some(cx.now);
+        }
         match items {
             Items::Blocks { headers, sets } => {
                 for (nth, &item) in headers.0.iter().enumerate() {

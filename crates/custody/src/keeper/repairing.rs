@@ -83,6 +83,8 @@ pub(super) struct Repairing {
     pub first_attended_slot: Slot,
     /// When a peer last answered a comparison.
     pub answered_at: Option<Time>,
+    /// When an upstream last said that it cannot end its list.
+    pub refused_at: Option<Time>,
     /// The keepers of the latest sets, and every other peer that a round asks.
     keepers: Vec<PeerId>,
     others: Vec<PeerId>,
@@ -190,6 +192,11 @@ impl Repairing {
 impl Keeper {
     pub(super) fn is_refilling(&self) -> bool {
         self.may_lack_blocks() || self.outbox.is_awaited()
+    }
+
+    /// True if an upstream of this follower is refilling, so that a survey might not end.
+    pub(crate) fn has_refilling_upstream(&self, now: Time) -> bool {
+        self.repairing.refused_at.is_some_and(|at| now - at < 2 * PAUSE)
     }
 
     /// True while readiness waits for lists, or for what they have shown.

@@ -448,6 +448,20 @@ fn a_follower_takes_a_block_over_its_limit_that_all_its_upstreams_list() {
 }
 
 #[test]
+fn a_follower_gives_a_past_header_while_its_upstream_refills() {
+    let mut tree = Tree::new(Net::new(4, 0, by_default));
+    let root = published(&mut tree.net, 0..4);
+    let node = tree.follow(&[3]);
+    tree.net.advance(1);
+    (0..3).for_each(|it| tree.net.nodes[it].withholds = true);
+    tree.net.delete_directory(3);
+    tree.tick();
+    assert!(!is_ready(&tree.net, 3));
+    assert_eq!(tree.header(node, root), Ok(Some(1)));
+    assert_eq!(tree.header(node, unknown()), Err(Absence::CatchingUp));
+}
+
+#[test]
 fn a_follower_denies_a_header_beside_an_upstream_that_makes_no_survey() {
     for upstreams in [[2, 3], [3, 2]] {
         let mut tree = Tree::new(Net::new(4, 0, by_default));
