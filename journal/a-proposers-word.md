@@ -30,4 +30,4 @@ Now [the signer](../crates/signing/src/signer/passing.rs) notes the slots that t
 - **They are in the file of grants, and not in the guard,** so that a release carries them to the next disk.
 - **The right is noted when a slot is current, and not when the word is asked for.** By then its set may have ended, and its grants with it.
 
-A word covers up to 64 slots. If a chain tells a quorum a false slot while a client reads an empty one, it cannot use those slots afterwards.
+A word covers up to 64 slots that peers have passed too, or else the one that was asked for. If a chain tells a false slot while a client reads an empty one, it cannot use those slots afterwards.

@@ -1,4 +1,4 @@
-# C152: one node's false slot costs it every turn up to there (open)
+# C152: one node's false slot costs it every turn up to there
 
 **Found by** the test of the changes to signing.
 
@@ -6,4 +6,8 @@
 
 **Cause.** `Parts::unused_from` gives no word while the node is ahead of its peers, but its view predates the jump. So the node passes up to 64 slots at once, which is now final.
 
-**Test.** `tests/bugs/run C152`.
+**Fix.** A word covers no slot beyond the one asked for, unless over a third of the stake has passed it too. A node that is a jump beyond that stake gives none.
+
+**Test.** `a_proposer_that_alone_is_told_a_false_slot_…` in `crates/custody/src/keeper/tests/lists/disputes.rs`, and its script.
+
+**Cost.** A false slot that is under a quarter of the retention ahead still costs each slot that a client was told is abandoned.

@@ -1,4 +1,4 @@
-# S40: a clean stop on an overwritten backup frees a signed slot (open)
+# S40: a clean stop on an overwritten backup frees a signed slot
 
 **Found by** the test of the changes to signing.
 
@@ -6,4 +6,8 @@
 
 **Cause.** The directory's label only adds a span to the guard. `Guard::last_slot` leaves spans out, so the release names the backup's last slot, which the voters take as exact.
 
-**Test.** `tests/bugs/run S40`.
+**Fix.** The slot of the directory's label counts as the last that was signed, so a release names it.
+
+**Test.** `a_guard_that_is_copied_over_…` in `crates/lab/tests/storage/witness.rs`, and its script.
+
+**Cost.** None.

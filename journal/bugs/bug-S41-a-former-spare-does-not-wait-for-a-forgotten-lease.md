@@ -1,4 +1,4 @@
-# S41: a former spare does not wait for a forgotten lease (open)
+# S41: a former spare does not wait for a forgotten lease
 
 **Found by** the test of the changes to signing.
 
@@ -6,4 +6,8 @@
 
 **Cause.** An empty disk answers a claim that `had_twin` with `Rival::Votes`. `Grants::on_answer` takes only the default offer for a blank voter's.
 
-**Test.** `tests/bugs/run S41`.
+**Fix.** A grant that names no earlier holder counts as blank, whatever the claim said of a twin.
+
+**Test.** `a_new_host_waits_out_the_lease_…` in `crates/signing/tests/signer/moves.rs`, and its script.
+
+**Cost.** None beyond that of S38.

@@ -189,6 +189,7 @@ impl Guard {
                 found.spans.push(slot.saturating_sub(self.doubted_slots)..slot + 1);
                 let (floor, spans) = merge(found.floor.unwrap_or(0), found.spans);
                 (found.floor, found.spans) = (Some(floor), spans);
+                found.overwritten = found.overwritten.max(Some(slot));
             }
         }
         if self.rounds > 1 {
@@ -331,7 +332,8 @@ impl Guard {
 
     /// The last slot that has been reserved.
     pub fn last_slot(&self) -> Option<Slot> {
-        self.lock().slots.keys().next_back().copied()
+        let state = self.lock();
+        state.slots.keys().next_back().copied().max(state.overwritten)
     }
 
     /// The last slot whose root is on record.

@@ -12,7 +12,7 @@ use swell_types::seam::Command;
 use swell_types::wire::lookup::{Lookup, Turn};
 use swell_types::wire::repair::Slots;
 use swell_types::{
-    Checked, Dropped, Header, Membership, Offence, PeerId, PublicKey, Signature, Slot, Time,
+    Checked, Dropped, Header, Membership, Offence, PeerId, PublicKey, Signature, Slot, Time, quorum,
 };
 
 use super::Custody;
@@ -212,10 +212,15 @@ impl Parts {
             false => self.keeper.has_broken_off(cx, slot).into(),
         };
         let first_signable = members.calendar().before(members.slot(), members.leeway() - 1);
-        let end = first_signable.min(slot.saturating_add(count));
+        // This node's own slot may be false, so the word covers no further slot than peers have passed too.
+        let passed = cx.view.proven.max(slot.saturating_add(1));
+        let end = first_signable.min(slot.saturating_add(count)).min(passed);
         let slots = self.keeper.until_own_header(cx, Slots { start: slot, end });
         // A node whose slot is wrong may come back to this one.
-        let is_in_step = cx.view.is_caught_up(members) && !cx.view.is_ahead;
+        let calendar = members.calendar();
+        let has_jumped = cx.view.proven < calendar.before(members.slot(), calendar.retained() / 4)
+            && !quorum::is_own(members);
+        let is_in_step = cx.view.is_caught_up(members) && !cx.view.is_ahead && !has_jumped;
         if is_in_step && self.keeper.is_in_touch(cx) { slots } else { Slots::NONE }
     }
 

@@ -150,6 +150,7 @@ fn a_guard_that_is_copied_over_a_later_one_refuses_the_last_slots_of_that() {
     std::fs::write(folder.path().join("guard"), backup).unwrap();
     for later in [22, 23] {
         let store = start();
+        assert_eq!(store.guard().last_slot(), Some(later - 1));
         assert_eq!([20, 21, later].map(|slot| store.reserve(slot).is_ok()), [false, false, true]);
     }
 }

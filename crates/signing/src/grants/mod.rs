@@ -339,7 +339,8 @@ impl Grants {
             let is_contested = rival != Rival::None;
             let (lease_end, last_slot) = (now + LEASE, Slot::MAX);
             let since = self.held.get(&peer).map_or(Some(now), |it| it.blank_since);
-            let blank_since = since.filter(|_| offer == Offer::default());
+            let blank_since = since
+                .filter(|_| offer == Offer { rival, ..Offer::default() } && rival != Rival::Lease);
             let held =
                 Held { offer, is_contested, lease_end, last_slot, is_renewed: true, blank_since };
             self.held.insert(peer, held);

@@ -265,6 +265,10 @@ fn known_issue_a_move_keeps_a_slot_that_began_before_all_voters_stopped() {
 /// The old host has validator 1, and a lease from validator 2. Validator 3 has not heard it for long.
 #[test]
 fn a_new_host_waits_out_the_lease_that_a_voter_has_lost_with_its_disk() {
+    [false, true].into_iter().for_each(waits_out_a_lost_lease);
+}
+
+fn waits_out_a_lost_lease(was_spare: bool) {
     let mut net = running();
     unlink(&mut net, [3]);
     net.run(30.0);
@@ -272,6 +276,11 @@ fn a_new_host_waits_out_the_lease_that_a_voter_has_lost_with_its_disk() {
     rest.links.clear();
     rest.wipe(2);
     rest.move_key();
+    if was_spare {
+        rest.run(0.25);
+        rest.nodes[0].grants.as_mut().unwrap().has_twin = true;
+        rest.restart(0);
+    }
     unlink(&mut net, [2]);
     rest.link(0, 2..4);
     let mut signed = [Vec::new(), Vec::new()];

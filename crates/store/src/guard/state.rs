@@ -15,6 +15,8 @@ pub(super) struct State {
     /// So are these.
     pub spans: Vec<Range<Slot>>,
     pub slots: BTreeMap<Slot, Claim>,
+    /// The last reservation of a file over which a backup was copied.
+    pub overwritten: Option<Slot>,
     /// Whether the last reservation may have been lost.
     pub is_in_doubt: bool,
     /// No later round than this has been signed, but for the first of a height, if that is known.

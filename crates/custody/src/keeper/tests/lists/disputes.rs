@@ -309,3 +309,16 @@ fn a_known_blocks_certificate_waits_for_no_survey() {
         |root| custody.dispute(net.now, members, crate::Subject::Any(root), net.now).is_some();
     assert_eq!([root, unknown()].map(waits), [false, true]);
 }
+
+#[test]
+fn a_proposer_that_alone_is_told_a_false_slot_passes_none_for_its_own_reader() {
+    let mut net = Net::new(4, 0, by_default);
+    net.advance(4);
+    net.run(5);
+    let (key, slot) = (net.config(0).key.public(), net.slot + 1);
+    let (custody, members) = net.nodes[0].process.as_mut().unwrap();
+    members.begin_slot(net.now, slot + 60);
+    custody.on_chain(net.now, members);
+    custody.handle(net.now, members, Input::AskProposer(slot, key));
+    assert_eq!(custody.poll_pass(), None);
+}
