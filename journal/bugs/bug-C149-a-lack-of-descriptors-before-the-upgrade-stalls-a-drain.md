@@ -6,8 +6,8 @@
 
 **Cause.** `Extent::of` takes a wide segment for proof of a longer retention, since the fix of L65. But both earlier releases went on in a full segment if they could not create the next.
 
-**Fix.** A wide segment proves nothing if another has ended just where the new retention would end it, or if the directory has deleted blocks and holds too few slots for so long a retention.
+**Fix.** A wide segment proves nothing if another has ended just where the new retention would end it (against several wide ones, two must), or if the directory has deleted blocks and holds too few slots for so long a retention.
 
 **Test.** Its script, and `a_segment_that_was_overrun_shows_no_longer_retention`.
 
-**Cost.** A retention that is lowered at the upgrade is missed if a process had run for under 8% of the new one.
+**Cost.** A retention that is lowered at the upgrade is missed if restarts have happened to end segments in just that way.

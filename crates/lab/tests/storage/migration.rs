@@ -367,6 +367,8 @@ fn after_overruns(earlier: u64, processes: &[(u64, Vec<Slot>)], own: u64) -> (u6
 fn old_claims_keep_a_longer_retention_that_their_segments_show() {
     assert_eq!(after_upgrade(1000, &[Vec::from_iter(1..50)], 100), (20_000, 0));
     assert_eq!(after_upgrade(200, &[Vec::from_iter(190..230)], 100), (299, 0));
+    let restarted = [1..88, 89..300].map(Vec::from_iter);
+    assert_eq!(after_upgrade(1000, &restarted, 100), (1099, 0));
     assert_eq!(after_upgrade(250, &[Vec::from_iter(1..300)], 100), (299, 0));
     assert_eq!(after_upgrade(1000, &[Vec::from_iter((1..1200).step_by(5))], 900), (1099, 0));
 }

@@ -84,8 +84,11 @@ fn ended_as_under(retention: u64, extents: &[Extent]) -> usize {
 /// that has deleted blocks still has those of a whole retention, which are `held` slots.
 pub(crate) fn retention(extents: &[Extent], own: u64, held: Option<u64>) -> RangeInclusive<u64> {
     let least = least_for(extents.iter().map(|it| it.width).max().unwrap_or(0));
+    // One restart can end a segment at that very slot.
+    let wide = extents.iter().filter(|it| least_for(it.width) > own).count();
     if least > own
-        && (ended_as_under(own, extents) > 0 || held.is_some_and(|it| it < least - least / 8))
+        && (ended_as_under(own, extents) >= wide.min(2)
+            || held.is_some_and(|it| it < least - least / 8))
     {
         return own..=own;
     }
