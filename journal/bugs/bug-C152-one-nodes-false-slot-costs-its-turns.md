@@ -6,7 +6,7 @@
 
 **Cause.** `Parts::unused_from` gives no word while the node is ahead of its peers, but its view predates the jump. So the node passes up to 64 slots at once, which is now final.
 
-**Fix.** A word covers no slot beyond the one asked for, unless over a third of the stake has passed it too. A node that is a jump beyond that stake gives none.
+**Fix.** A word covers no slot beyond the one asked for, unless over a third of the stake has passed it too. A node that is a jump beyond that stake gives its own readers none.
 
 **Test.** `a_proposer_that_alone_is_told_a_false_slot_…` in `crates/custody/src/keeper/tests/lists/disputes.rs`, and its script.
 

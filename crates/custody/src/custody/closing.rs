@@ -109,6 +109,13 @@ impl Closing {
     }
 }
 
+/// True if this node's slot is far beyond any that its peers have named.
+fn has_jumped(cx: &Env) -> bool {
+    let calendar = cx.members.calendar();
+    cx.view.proven < calendar.before(cx.members.slot(), calendar.retained() / 4)
+        && !quorum::is_own(cx.members)
+}
+
 /// Whom to ask for a proposer's word. All nodes may want the same one, so it is not dialled.
 fn sources(cx: &mut Cx, proposer: PeerId, may_relay: bool) -> Vec<PeerId> {
     if cx.is_follower() {
@@ -163,7 +170,9 @@ impl Parts {
         let Some(proposer) = cx.members.find(&key) else { return };
         let is_known = self.turn(cx, key, slot) != Turn::Unknown;
         let is_own = key == cx.members.key() && !is_known && self.may_give_word(cx, slot);
-        let unused = if is_own { self.unused_from(cx, slot) } else { Slots::NONE };
+        // A peer's question shows that the slot has passed there too.
+        let may_pass = is_own && (asker.is_some() || !has_jumped(cx));
+        let unused = if may_pass { self.unused_from(cx, slot) } else { Slots::NONE };
         if asker.is_some() && is_own && unused.is_empty() {
             // The peer asks again.
             return;
@@ -217,10 +226,7 @@ impl Parts {
         let end = first_signable.min(slot.saturating_add(count)).min(passed);
         let slots = self.keeper.until_own_header(cx, Slots { start: slot, end });
         // A node whose slot is wrong may come back to this one.
-        let calendar = members.calendar();
-        let has_jumped = cx.view.proven < calendar.before(members.slot(), calendar.retained() / 4)
-            && !quorum::is_own(members);
-        let is_in_step = cx.view.is_caught_up(members) && !cx.view.is_ahead && !has_jumped;
+        let is_in_step = cx.view.is_caught_up(members) && !cx.view.is_ahead;
         if is_in_step && self.keeper.is_in_touch(cx) { slots } else { Slots::NONE }
     }
 
