@@ -57,7 +57,7 @@ Each row has two runs that look the same to the process that is about to sign. I
 | it must sign | so it also signs | test |
 |---|---|---|
 | A is its set's only validator | A has a twin | `a_sole_validators_twin_…` |
-| of A to D, B is offline, and C and D grant the key | A's twin is parted with B, and C lies or has lost its disk | `a_voter_that_lies_…` |
+| of A to D, B is offline, and C and D grant the key | A's twin is parted with B, and C lies, or C and D have both lost their disks | `a_voter_that_lies_…` |
 | A dies with its disk. The chain waits for its slot, and every validator says that it saw no block | A signed while cut off, or its only witness crashed before its write | `a_witness_that_crashes_…` |
 | A is wiped in slot 10, and later has slot 5000, while B is silent | A had signed slot 5000 under a wrong clock, and only B saw it | `n_sets9_…` |
 | A crashes in a told slot, and starts again | its volume is a snapshot that was taken while it ran, before a block that no witness shows | `a_snapshot_of_…` |
@@ -68,3 +68,5 @@ A grant for each slot would close the third and fourth rows, and narrow the fift
 
 Leases assume that a process's clock runs during a pause, and that a chain tells a cut-off node no slot far beyond the others'.
 Above 128 validators, twins that have not met go by samples, which can both pass in a partition that is nearly even.
+A process whose sample is two thirds up must sign, since 30% may be offline. It sees the same if the set is split evenly and its sample is lucky, and its twin's sample is independent of its own.
+Only shared voters would close that. They were not built, since every proposer would have to keep 64 more links under its upload cap.
