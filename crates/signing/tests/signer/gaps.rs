@@ -279,3 +279,22 @@ fn used_disks_that_have_no_role_and_no_record_do_not_vouch_for_the_present() {
         assert!(net.signs(slot + 2));
     }
 }
+
+#[test]
+#[should_panic(expected = "it would sign again")]
+fn known_issue_upgraded_spares_that_were_once_active_do_not_vouch_for_the_present() {
+    let mut net = Net::with(4, 4, false);
+    for index in 0..3 {
+        net.nodes[index] = net.configured(index, |it| it.has_run = true);
+        let header = *net.header(3, 2);
+        let Node { signer, members, .. } = &mut net.nodes[index];
+        signer.on_reached(10);
+        signer.on_read(members, &[[header; 2]], false);
+        signer.on_grant_news(net.now, members, &GrantNews::Read(None));
+    }
+    net.show(10, [3]);
+    net.begin(10);
+    (0..2).for_each(|index| net.link(index, index + 1..3));
+    net.run(30.0);
+    assert!(!net.signs(10), "it would sign again");
+}
