@@ -16,4 +16,4 @@ Refusing those would leave a wiped node ready without a block that it has confir
 
 **Tests.** Its script, and `a_validator_keeps_two_blocks_of_an_equivocators_slot_and_lists_all`. `known_issue_c53_…` shows what is left.
 
-**Cost.** A third root gets a certificate of two thirds only from those who took it among their first two.
+**Cost.** A certified third root has no verdict event until a client asks, which the guide to embedding promises and the known issues list. It gets a certificate of two thirds only from those who took it among their first two.

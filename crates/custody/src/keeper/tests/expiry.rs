@@ -363,6 +363,14 @@ fn known_issue_c53_a_validator_that_was_away_keeps_two_blocks_of_an_equivocators
 }
 
 #[test]
+#[should_panic(expected = "it has no verdict")]
+fn known_issue_c53_a_third_root_has_its_verdict_unasked() {
+    let mut net = Net::new(12, 0, by_default);
+    three_roots(&mut net);
+    assert!(available(&net, 3) == 3, "it has no verdict");
+}
+
+#[test]
 fn a_replaced_disk_gets_back_the_blocks_of_an_equivocator_that_it_has_confirmed() {
     for node in 1..4 {
         let mut net = Net::new(12, 0, by_default);

@@ -252,8 +252,8 @@ fn a_large_sets_minority_denies_no_header_before_it_has_noticed_a_cut() {
     assert_eq!(first_answer(&mut net, 1, unknown(), 1), None);
 }
 
-#[test]
-fn a_large_set_denies_a_header_while_three_in_ten_are_silent_or_down() {
+/// A large set in which three in ten stay linked, and end no list.
+fn with_silent_links() -> Net {
     let mut net = Net::new(140, 0, by_default);
     net.run(5);
     net.tamper = |_, ends, message| {
@@ -262,6 +262,23 @@ fn a_large_set_denies_a_header_while_three_in_ten_are_silent_or_down() {
         }
         ends
     };
+    net
+}
+
+#[test]
+#[should_panic(expected = "it takes longer")]
+fn known_issue_slow_survey_a_large_set_denies_a_header_within_a_second_beside_silent_links() {
+    let mut net = with_silent_links();
+    for node in 1..20 {
+        let asked_at = net.now;
+        assert_eq!(first_answer(&mut net, node, unknown(), 1), None);
+        assert!(net.now - asked_at <= Duration::from_secs(1), "it takes longer");
+    }
+}
+
+#[test]
+fn a_large_set_denies_a_header_while_three_in_ten_are_silent_or_down() {
+    let mut net = with_silent_links();
     assert_eq!(first_answer(&mut net, 1, unknown(), 1), None);
     (98..140).for_each(|node| net.stop(node));
     net.run(10);
