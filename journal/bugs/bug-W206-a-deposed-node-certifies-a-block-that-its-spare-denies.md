@@ -1,0 +1,9 @@
+# W206: a deposed node certifies a block that its spare denies (open)
+
+**Found by** the test of the late fixes.
+
+**How it showed.** A validator with 35% of the stake was cut off with the proposer, and its spare took over on the other side. After 15 s the old node still gave a receipt, so the block was certified. Every ready node on the other side listed its slot as empty.
+
+**Cause.** `Signer::awaits_key` withholds only a successor's receipts. A node that was active goes on giving them after its grants have lapsed, so one key counts on both sides. It is W197 with the twins changed over.
+
+**Test.** `tests/bugs/mends/an_active_node_in_a_partition_certifies_a_block_that_its_spare_denies.py`.
