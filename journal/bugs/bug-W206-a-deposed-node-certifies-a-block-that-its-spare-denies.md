@@ -7,3 +7,5 @@
 **Cause.** `Signer::awaits_key` withholds only a successor's receipts. A node that was active goes on giving them after its grants have lapsed, so one key counts on both sides. It is W197 with the twins changed over.
 
 **Test.** `tests/bugs/mends/an_active_node_in_a_partition_certifies_a_block_that_its_spare_denies.py`.
+
+**Why it is open.** It was found too late for a tested change. A process that needs votes should give receipts only while it has them, on links that have just been heard.
