@@ -745,13 +745,6 @@ async def several(net):
         "a_list_is_sorted",
         listed == sorted(listed, key=lambda it: (it["proposer"], it["root"])),
     )
-    before = (await net.status(d))["counters"]["received_bytes"]
-    for _ in range(10):
-        await net.block(60_000, b)
-        await sleep(0.2)
-    after = (await net.status(d))["counters"]["received_bytes"]
-    cost = {name: after[name] - before[name] for name in after if name != "train"}
-    hold("P63", "small_blocks_cost_little", sum(cost.values()) < 1.5 * 600_000, cost)
     for size in (0, 1, 2047, 2048, 2049, 45056, 45057, 66_000, 8_000_000):
         block, root = await net.block(size, b)
         hold("P2", "lengths_at_the_edges", await net.has(d, root, block), size)
@@ -893,10 +886,6 @@ async def links(net):
 
     limit_s = 1.25 * 2 * 20 / 18 + 0.3
     root, took, before = await deliver(block := os.urandom(5_000_000))
-    if took > limit_s:
-        # The other modes may have filled the cores.
-        await sleep(4)
-        root, took, before = await deliver(block := os.urandom(5_000_000))
     hold("P66", "a_slower_link", took < limit_s, took)
     await net.publish(a, block, await net.step())
     await sleep(6 - took)
@@ -912,6 +901,14 @@ async def links(net):
     status, _ = await net.ask(a, path, drip(*parts, pause=0.15))
     await sleep(4)
     hold("P79", "a_streams_cap", status == 200 and (sent := a.sent() - before) <= 4_800_000, sent)
+
+    before = (await net.status(slow))["counters"]["received_bytes"]
+    for _ in range(10):
+        await deliver(os.urandom(60_000))
+        await sleep(0.2)
+    after = (await net.status(slow))["counters"]["received_bytes"]
+    cost = {name: after[name] - before[name] for name in after if name != "train"}
+    hold("P63", "small_blocks_cost_little", sum(cost.values()) < 1.5 * 600_000, cost)
 
     await net.stop(slow)
     blocks = [await net.block(1_000_000) for _ in range(3)]
