@@ -50,3 +50,37 @@ A node that cannot tell whether its chain replays keeps its supplied blocks (N-a
 
 At cc63b82d, with 8 seeds, the p99 differs from 1192605's by -1 ± 3 ms in `scaled`, -5 ± 5 in `scaled-storm` and 3 ± 7 in `brief-storm`. No block was late or lost. One run of `thousand` had a p99 of 1.710 s, against 1.704.
 A joiner with a new key no longer waits for supplied blocks (N-fill6). A lone relay for validators behind NAT sends more (N-close2), and idle nodes under a low ceiling send more padding (N-hist20).
+
+## Since 2e02cc78
+
+2e02cc78 beside 26a2a920, on real processes, alternately, in three runs each. The machine had 32 cores and ran nothing else. Each run was:
+
+    bench/restarts.py target/release/swell
+    target/release/swell testnet scenarios/brief-storm.toml --blocks 3
+    target/release/swell testnet
+
+| figure | before | after |
+|---|--:|--:|
+| p99 with no fault, 64 validators and 1 MB, s | 0.998, 0.992, 1.001 | 1.022, 1.009, 1.017 |
+| p99 in `brief-storm`, s | 2.003, 1.993, 1.993 | 2.011, 2.010, 2.014 |
+| its pairs over 2 s, of 207 | 12, 0, 0 | 46, 48, 49 |
+| its most memory at a node, MB | 43 | 46 |
+| the host's CPU for the whole run, s | 237, 220, 229 | 250, 253, 246 |
+
+So blocks take about 15 ms longer, which takes the storm over its 2 s. We have not traced that. e557a633 measured alike, with 25, 52 and 47 late pairs.
+A comparison of the storm alone, with six blocks, went the other way: 2.016, 2.086 and 2.006 s before, and 2.013, 1.997 and 1.998 s at e557a633. In two of its runs of 2e02cc78, the host was short of CPU.
+
+A proposer among four restarts at once, with slots of 1 s by the clock. The times are the range of the three runs.
+
+| restart | ready before, s | after | turns lost before | after |
+|---|--:|--:|--:|--:|
+| a clean stop | 0.8 to 0.9 | 0.8 to 0.9 | 0 | 0 |
+| a clean stop and a new disk | 2.3 to 2.5 | 2.4 to 2.7 | 0 | 0 |
+| a kill | 1.1 to 1.4 | 1.1 to 1.4 | 0 | 0 |
+| a kill, with a peer down | 3.1 | 3.1 | 0 | 3 |
+| a kill and a new disk | 2.6 to 2.9 | 2.9 | 0 | 3 |
+| the same, with a peer down | 3.2 to 3.5 | 3.9 to 4.0 | 0 | 3 |
+| a kill of all | 1.1 | 1.1 | 0 | 0 |
+
+The larger costs are in availability, and each bug's file has its own. A key that crashes waits up to 22 s on another host, and keys with spares can stop while their voters cannot rule out a partition.
+A denial of a header takes a quorum's fresh lists. Sequential calls for a past header among seven validators fell from about 1,300 a second to 22.

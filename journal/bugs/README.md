@@ -709,13 +709,14 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [L62: a disk that was lost as the retention was lowered forgot its supply](bug-L62-a-disk-lost-at-the-lowering.md)
 - [L63: disks that were replaced soon after a lowered retention lost its blocks](bug-L63-disks-that-are-replaced-soon-after-a-lowered-retention-lose-its-blocks.md)
 - [L64: disks that were replaced as the retention was lowered lost its blocks](bug-L64-disks-replaced-as-the-retention-is-lowered.md)
-- [L65: a retention that is lowered at the upgrade deletes confirmed blocks (open)](bug-L65-a-retention-lowered-at-the-upgrade.md)
+- [L65: a retention that was lowered at the upgrade deleted confirmed blocks](bug-L65-a-retention-lowered-at-the-upgrade.md)
 - [L66: a supply in a cut was forgotten with the disk](bug-L66-a-supply-in-a-cut.md)
 - [L67: a supply counted from a slot that the chain had long left](bug-L67-a-supply-in-an-untold-slot.md)
 - [L68: a drain cut the term of a supply that named a slot far ahead](bug-L68-a-drain-cuts-a-named-slot.md)
 - [L69: a disk that was lost just after a supply forgot its named slot](bug-L69-a-lost-disk-forgets-a-named-slot.md)
 - [L70: a withdrawal deleted the right set at other nodes](bug-L70-a-withdrawal-deletes-the-right-set.md)
-- [L71: a drain cuts a named slot that only its own node was told (open)](bug-L71-a-drain-cuts-a-slot-that-one-node-was-told.md)
+- [L71: a drain cut a named slot that only its own node was told](bug-L71-a-drain-cuts-a-slot-that-one-node-was-told.md)
+- [L72: one earlier restart lets an upgrade delete confirmed blocks](bug-L72-one-earlier-restart-lets-an-upgrade-delete-confirmed-blocks.md)
 - [K1: a wiped node was ready before it had read its peers' lists](bug-K1-ready-by-a-timeout.md)
 - [K2: a wiped node of a large set was ready with no custody](bug-K2-ready-with-no-custody-in-a-large-set.md)
 - [K3: keepers acknowledge a pin that they have not written, and deny one that they cannot read](bug-K3-keepers-acknowledge-unwritten-pins.md)
@@ -733,10 +734,11 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [K15: an outvoted leaver confirmed a supply](bug-K15-a-supply-at-an-outvoted-leaver.md)
 - [K16: a lower retention shut out a leaver that still owed a supply](bug-K16-a-lower-retention-shuts-out-a-leaver.md)
 - [K17: a leaver whose chain lagged confirmed a supply](bug-K17-a-lagging-leavers-supply.md)
-- [K18: replaced disks shut out a leaver that owes a longer supply (open)](bug-K18-replaced-disks-shut-out-a-leaver.md)
-- [K19: a lower retention shuts out a leaver whose set is not in memory (open)](bug-K19-a-leavers-set-is-not-in-memory.md)
-- [K20: a spell of loss leaves a node's supplies out of reach (open)](bug-K20-a-spell-of-loss-stalls-supplies.md)
-- [K21: a frequent proposer stays unready after a cut (open)](bug-K21-a-frequent-proposer-stays-unready-after-a-cut.md)
+- [K18: replaced disks shut out a leaver that owed a longer supply](bug-K18-replaced-disks-shut-out-a-leaver.md)
+- [K19: a lower retention shut out a leaver whose set was not in memory](bug-K19-a-leavers-set-is-not-in-memory.md)
+- [K20: a spell of loss leaves a node's supplies out of reach](bug-K20-a-spell-of-loss-stalls-supplies.md)
+- [K21: a frequent proposer stays unready after a cut](bug-K21-a-frequent-proposer-stays-unready-after-a-cut.md)
+- [K22: after a lowered size limit, a new follower never takes a larger block](bug-K22-a-follower-never-takes-a-larger-block.md)
 - [S1: a spare signed the slot that its twin had just signed or streamed](bug-S1-a-spare-signs-its-twins-slot.md)
 - [S2: a process had a quorum before it met its twin](bug-S2-two-quorums-of-one-key.md)
 - [S3: a host that woke from a suspend signed its spare's slot](bug-S3-a-suspend-was-no-pause.md)
@@ -770,7 +772,12 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [S33: a large set's old host signed a slot again after a move](bug-S33-a-large-sets-old-host-signed-again.md)
 - [S34: a third spare let returning hosts sign beside their own](bug-S34-a-third-spare-let-returning-hosts-sign.md)
 - [S35: hosts that stopped while their spares were down signed beside them](bug-S35-hosts-that-stopped-without-their-spares-signed.md)
-- [S36: hosts whose spares were stopped cleanly sign beside them (open)](bug-S36-sole-hosts-sign-beside-their-spares.md)
+- [S36: hosts whose spares were stopped cleanly sign beside them](bug-S36-sole-hosts-sign-beside-their-spares.md)
+- [S37: spares that start first at the upgrade sign a told slot again](bug-S37-upgraded-spares-sign-again.md)
+- [S38: a voter that lost its disk let a new host sign beside the old one](bug-S38-a-voter-forgets-a-lease.md)
+- [S39: a backup that was copied over the old files signed a slot again](bug-S39-a-backup-is-copied-over-the-old-files.md)
+- [S40: a clean stop on an overwritten backup frees a signed slot](bug-S40-a-clean-stop-frees-an-overwritten-slot.md)
+- [S41: a former spare does not wait for a forgotten lease](bug-S41-a-former-spare-does-not-wait-for-a-forgotten-lease.md)
 - [W34: a node that missed a named round says that it had no block](bug-W34-a-missed-round-had-no-block.md)
 - [W35: a fast chain's slot is called expired while its block is owed](bug-W35-a-fast-chains-slot-was-expired.md)
 - [W36: a fast chain's block of a node's downtime has no certificate](bug-W36-no-certificate-for-a-copy.md)
@@ -872,7 +879,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [W135: a cut in mid-stream is called abandoned](bug-W135-a-cut-in-mid-stream-is-called-abandoned.md)
 - [W136: behind NAT, a liar's link hides a cut for ten seconds](bug-W136-behind-nat-a-liars-link-hides-a-cut.md)
 - [W137: a joiner that is asked while it starts answers from older lists](bug-W137-a-joiner-that-is-asked-while-it-starts.md)
-- [W138: a signer's old or new disk hides the latest header (open)](bug-W138-an-old-or-new-disk-hides-the-latest-header.md)
+- [W138: a signer's old or new disk hides the latest header](bug-W138-an-old-or-new-disk-hides-the-latest-header.md)
 - [W139: a wiped proposer says that it had no block](bug-W139-a-wiped-proposer-says-that-it-had-no.md)
 - [W140: a wiped node certifies by an older set](bug-W140-a-false-certificate-by-an-older-set.md)
 - [W141: nodes vouch across a set that they lack](bug-W141-nodes-vouch-across-a-set-that-they-lack.md)
@@ -889,35 +896,60 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [W152: a follower of a leaver and a stalled validator denies headers](bug-W152-a-follower-of-a-leaver-and-a-stalled-validator-denies-headers.md)
 - [W153: a raised retention revived deleted headers as missing blocks](bug-W153-a-raised-retention-revives-deleted-headers.md)
 - [W154: replaced disks denied what had expired before a raised retention](bug-W154-replaced-disks-deny-what-had-expired.md)
-- [W155: a retention that is raised at the upgrade denies expired blocks (open)](bug-W155-a-retention-raised-at-the-upgrade.md)
+- [W155: a retention that was raised at the upgrade denied expired blocks](bug-W155-a-retention-raised-at-the-upgrade.md)
 - [W156: a follower with one upstream down denied a longer retention's blocks](bug-W156-a-follower-denies-a-longer-retentions-blocks.md)
 - [W157: a joiner or leaver that is one slot off denies a header](bug-W157-a-joiner-or-leaver-one-slot-off-denies-a-header.md)
 - [W158: a cancelled Go stream had half a block signed](bug-W158-a-cancelled-go-stream.md)
 - [W159: a repeated publish was out of turn on a new disk](bug-W159-a-repeated-publish-was-out-of-turn.md)
 - [W160: a node denies a header before it has noticed a cut](bug-W160-a-denial-just-after-a-cut.md)
 - [W161: a replaced disk had no set for a longer retention's certificate](bug-W161-no-set-for-a-longer-term.md)
-- [W162: a follower denies a longer retention's unnamed header (open)](bug-W162-a-follower-denies-a-prolonged-unnamed-header.md)
+- [W162: a follower denies a longer retention's unnamed header](bug-W162-a-follower-denies-a-prolonged-unnamed-header.md)
 - [W163: a node that is cut off in mid-block calls it missing](bug-W163-a-block-cut-off-half-way-is-called-missing.md)
 - [W164: a node that gets only short packets denies headers](bug-W164-a-path-for-short-packets-only.md)
 - [W165: by the clock, a replaced disk called an owed slot expired](bug-W165-a-replaced-disk-calls-an-owed-slot-expired.md)
 - [W166: a new disk signed a block over an abandoned stream](bug-W166-a-new-disk-signed-over-a-stream.md)
 - [W167: the last node to raise its retention called an empty slot expired](bug-W167-the-last-node-to-raise-its-retention.md)
 - [W168: a plain upgrade called a retained supply's slot expired](bug-W168-a-plain-upgrade-calls-a-supply-expired.md)
-- [W169: a backup brought back a chain's withdrawn epoch (open)](bug-W169-a-withdrawn-epoch-by-other-routes.md)
-- [W170: a restarted proposer publishes in a slot that it called unused (open)](bug-W170-a-proposer-forgets-its-word.md)
+- [W169: a backup brought back a chain's withdrawn epoch](bug-W169-a-withdrawn-epoch-by-other-routes.md)
+- [W170: a restarted proposer publishes in a slot that it called unused](bug-W170-a-proposer-forgets-its-word.md)
 - [W171: a host that returns calls its spare's block abandoned](bug-W171-a-host-speaks-for-its-spares-slots.md)
 - [W172: the current slot's certificate is denied just after a cut](bug-W172-a-certificate-is-denied-just-after-a-cut.md)
 - [W173: the first of two broken streams is never abandoned](bug-W173-the-first-of-two-broken-streams-is-missing.md)
 - [W174: after a false jump no empty slot is abandoned](bug-W174-no-word-after-a-false-jump.md)
 - [W175: many readers at once are told *missing* of empty slots](bug-W175-many-readers-are-told-missing.md)
 - [W176: a wiped signer hides the latest header](bug-W176-a-wiped-signer-hides-the-latest-header.md)
-- [W177: a new host with no grant calls the old host's blocks abandoned (open)](bug-W177-a-host-with-no-grant-gives-its-word.md)
-- [W178: a validator behind NAT denies a header just after a cut (open)](bug-W178-a-denial-behind-nat-just-after-a-cut.md)
-- [W179: a wiped proposer calls the chain's first block abandoned (open)](bug-W179-a-wiped-proposer-abandons-the-first-block.md)
+- [W177: a new host with no grant calls the old host's blocks abandoned](bug-W177-a-host-with-no-grant-gives-its-word.md)
+- [W178: a validator behind NAT denies a header just after a cut](bug-W178-a-denial-behind-nat-just-after-a-cut.md)
+- [W179: a wiped proposer calls the chain's first block abandoned](bug-W179-a-wiped-proposer-abandons-the-first-block.md)
 - [W180: an outvoted node called a true certificate forged](bug-W180-an-outvoted-node-verifies.md)
-- [W181: a backup brings back the first of two withdrawn epochs (open)](bug-W181-the-first-of-two-withdrawn-epochs.md)
-- [W182: a replay lists a deleted block's slot as empty (open)](bug-W182-a-replay-lists-a-deleted-slot-as-empty.md)
+- [W181: a backup brings back the first of two withdrawn epochs](bug-W181-the-first-of-two-withdrawn-epochs.md)
+- [W182: a replay listed a deleted block's slot as empty](bug-W182-a-replay-lists-a-deleted-slot-as-empty.md)
 - [W183: a clean move frees a round whose stream was withdrawn](bug-W183-a-move-frees-a-withdrawn-round.md)
+- [W184: a keeper's downtime turns an expired supply into a missing one](bug-W184-a-keepers-downtime-revives-a-supply.md)
+- [W185: a node that loses packets calls a block missing whose chunks it has confirmed (open)](bug-W185-loss-makes-an-owed-block-missing.md)
+- [W186: a node that gets only short packets gives a root's older header](bug-W186-short-packets-leave-an-older-header.md)
+- [W187: after the upgrade, replaced disks deny a named proposer's block (open)](bug-W187-upgraded-copies-deny-a-named-block.md)
+- [W188: bytes that a cut-off proposer has just published again are called expired (open)](bug-W188-republished-bytes-are-called-expired.md)
+- [W189: a clock that steps back lets a proposer use a slot that it called unused](bug-W189-a-clock-step-reopens-an-unused-slot.md)
+- [W190: a follower denies a certified header while its upstream's chain lags](bug-W190-a-lagging-upstream-hides-a-header.md)
+- [W191: a follower denies certified blocks while its upstream gets only short packets](bug-W191-a-narrow-upstream-hides-headers.md)
+- [W192: spares that start before their twins deny a certified block](bug-W192-spares-deny-a-certified-block.md)
+- [W193: a proposer that lost its disk forgets its word (open)](bug-W193-a-lost-disk-forgets-its-word.md)
+- [W194: a follower whose chain lags denies a certified header](bug-W194-a-lagging-follower-denies-a-header.md)
+- [W195: the handle listed chunks whose file had just gone](bug-W195-the-handle-lists-chunks-that-have-gone.md)
+- [W196: a proposer whose root never reached its disk says that it had no block](bug-W196-an-unwritten-root-is-taken-for-no-block.md)
+- [W197: spares in a partition certify a block that their twins deny](bug-W197-spares-sign-receipts-in-a-partition.md)
+- [W198: a follower with one upstream down tells readers missing of a block that it holds](bug-W198-a-followers-readers-miss-a-held-block.md)
+- [W199: a repeated publish of the last round is out of turn on a new disk](bug-W199-a-past-round-is-out-of-turn-on-a-new-disk.md)
+- [W200: a large set's minority denies a header just after a cut](bug-W200-a-large-sets-minority-denies-a-header.md)
+- [W201: a backup from mid-stream says that the slot has no block](bug-W201-a-backup-from-mid-stream-denies-its-block.md)
+- [W202: twins that return after a takeover deny their spares' certified block](bug-W202-returning-twins-deny-a-certified-block.md)
+- [W203: a failed start hides a wipe](bug-W203-a-failed-start-hides-a-wipe.md)
+- [W204: restarts before the upgrade make retained slots expired](bug-W204-restarts-before-the-upgrade-make-retained-slots-expired.md)
+- [W205: backups that are copied into their emptied directories deny a certified block](bug-W205-a-backup-in-the-same-directory.md)
+- [W206: a deposed node certifies a block that its spare denies (open)](bug-W206-a-deposed-node-certifies-a-block-that-its-spare-denies.md)
+- [W207: a deposed node completes a quorum that denies its spare's block (open)](bug-W207-a-deposed-node-completes-a-quorum-that-denies-its-spares-block.md)
+- [W208: a disk that is put back denies what its replacement certified (open)](bug-W208-a-disk-that-is-put-back-denies-what-its-replacement-certified.md)
 - [C29: slices used up the aliases, and every node aborted](bug-C29-slices-use-up-the-aliases.md)
 - [C30: a search for a certificate outlived its validator set](bug-C30-a-search-outlives-its-set.md)
 - [C31: a large buffer started a pool of threads](bug-C31-a-buffer-starts-threads.md)
@@ -942,7 +974,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [C50: a liar that says it drains keeps every block on disk](bug-C50-a-liar-drains-for-ever.md)
 - [C51: a follower's wishes stall its validator](bug-C51-a-followers-wishes-stall-its-validator.md)
 - [C52: a lying upstream keeps a follower from fetching](bug-C52-a-lying-upstream-keeps-a-follower-from-fetching.md)
-- [C53: an equivocator's third block (open)](bug-C53-an-equivocators-third-block.md)
+- [C53: an equivocator's third block](bug-C53-an-equivocators-third-block.md)
 - [C54: the read-only token keeps every block on disk](bug-C54-the-read-only-token-renewed-blocks.md)
 - [C55: crafted certificates](bug-C55-crafted-certificates.md)
 - [C56: a CometBFT validator stops for good after its sidecar's disk was full](bug-C56-cometbft-stops-at-a-full-disk.md)
@@ -1017,11 +1049,32 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [C129: a plain upgrade inferred a long retention, and stalled the drain](bug-C129-a-plain-upgrade-stalls-the-drain.md)
 - [C130: two clean restarts withhold a certified block's header](bug-C130-restarts-withhold-a-header.md)
 - [C131: one unready upstream makes a follower's denials take up to 10 s](bug-C131-a-followers-denials-take-ten-seconds.md)
-- [C132: a key with a spare loses the told slot in which a joiner starts (open)](bug-C132-a-joiner-costs-a-key-with-a-spare-a-slot.md)
+- [C132: a key with a spare loses the told slot in which a joiner starts](bug-C132-a-joiner-costs-a-key-with-a-spare-a-slot.md)
 - [C133: an early block cost a young chain later slots](bug-C133-an-early-block-halted-a-young-chain.md)
-- [C134: restarted keys without their spares and a new host wait for each other (open)](bug-C134-retired-keys-and-a-new-host-wait.md)
-- [C135: an early block and a move cost a young chain with rounds later heights (open)](bug-C135-an-early-block-halts-a-young-chain-with-rounds.md)
-- [C136: a liar that names a later slot stalls a drain (open)](bug-C136-a-liars-slot-stalls-a-drain.md)
+- [C134: restarted keys without their spares and a new host wait for each other](bug-C134-retired-keys-and-a-new-host-wait.md)
+- [C135: an early block and a move cost a young chain with rounds later heights](bug-C135-an-early-block-halts-a-young-chain-with-rounds.md)
+- [C136: a liar that named a later slot stalled a drain](bug-C136-a-liars-slot-stalls-a-drain.md)
+- [C137: a CometBFT validator that is behind stalls at each of its past turns](bug-C137-a-validator-that-is-behind-proposes-its-past-turns.md)
+- [C138: an emptied node that gets the next set first refuses the set in force](bug-C138-the-next-set-shuts-out-the-set-in-force.md)
+- [C139: some takeovers take 22 s (open)](bug-C139-some-takeovers-take-22-s.md)
+- [C140: a dead proposer's broken stream is not called abandoned (open)](bug-C140-a-dead-proposers-stream-ends-missing.md)
+- [C141: a half-sent block stalled a drain while a validator was down](bug-C141-a-half-sent-block-stalls-a-drain.md)
+- [C142: a block in flight is never dispersed once its peers restart in a later round (open)](bug-C142-restarted-peers-sign-for-no-earlier-round.md)
+- [C143: a read-only disk at the upgrade keeps healthy peers from signing (open)](bug-C143-a-read-only-disk-at-the-upgrade.md)
+- [C144: a peer's hung disk keeps a restarted validator from signing (open)](bug-C144-a-peers-hung-disk.md)
+- [C145: a new disk lost three turns after a clean stop](bug-C145-a-new-disk-loses-turns-after-a-clean-stop.md)
+- [C146: a crash costs turns that no witness shows (open)](bug-C146-a-crash-costs-turns.md)
+- [C147: a spare that was ready lost the next told slot](bug-C147-a-ready-spare-loses-the-next-slot.md)
+- [C148: an upgrade before the first block halts a chain with rounds](bug-C148-an-upgrade-before-the-first-block-halts.md)
+- [C149: a lack of descriptors before the upgrade stalls a drain](bug-C149-a-lack-of-descriptors-before-the-upgrade-stalls-a-drain.md)
+- [C150: a ready proposer keeps withholding its own certificate](bug-C150-a-proposer-withholds-its-certificate.md)
+- [C151: a first start that fails halts a new chain](bug-C151-a-failed-first-start-halts-a-new-chain.md)
+- [C152: one node's false slot costs it every turn up to there](bug-C152-one-nodes-false-slot-costs-its-turns.md)
+- [C153: after a longer cut, an emptied node still refuses the set in force](bug-C153-a-longer-cut-shuts-out-the-set-in-force.md)
+- [C154: a guessed retention stalls a young disk's drain](bug-C154-a-guessed-retention-stalls-a-young-disks-drain.md)
+- [C155: a half-sent block stalls a drain behind NAT](bug-C155-a-half-sent-block-stalls-a-drain-behind-nat.md)
+- [C156: a ready follower withholds every past header while its upstream refills](bug-C156-a-refilling-upstream-withholds-headers.md)
+- [C157: a failover beside 30% offline stops every certificate (open)](bug-C157-a-failover-beside-30-percent-offline-stops-every-certificate.md)
 - [M23: missed blocks wait behind later ones until they expire](bug-M23-missed-blocks-wait-behind-later-ones-until-they-expire.md)
 - [M24: a follower at half load gets no old block](bug-M24-a-follower-at-half-load-gets-no-old-block.md)
 - [M25: validators that keep only their lanes never sign a certificate](bug-M25-a-lane-never-signed.md)
@@ -1034,12 +1087,14 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [M32: a follower's reader falls ever further behind with 30% offline](bug-M32-a-followers-reader-falls-ever-further-behind-with.md)
 - [M35: a follower's backlog comes out of order](bug-M35-a-followers-backlog-comes-out-of-order.md)
 - [M38: one outage uses up both bursts that test a downlink](bug-M38-one-outage-uses-up-both-bursts.md)
-- [M39: a spell of loss stalls a proposer's blocks long afterwards (open)](bug-M39-a-spell-of-loss-stalls-a-proposers-blocks.md)
+- [M39: a spell of loss stalls a proposer's blocks long afterwards](bug-M39-a-spell-of-loss-stalls-a-proposers-blocks.md)
 - [M40: later blocks pass a long one for ever (narrowed)](bug-M40-later-blocks-pass-a-long-one-for-ever.md)
 - [M41: margins take the link of a node that catches up (narrowed)](bug-M41-margins-take-the-link-of-a-node-that-catches-up.md)
 - [M44: a block over a node's limit has its event late](bug-M44-a-block-over-the-limit-has-its-event-late.md)
-- [M45: a follower that falls behind completes few blocks (open)](bug-M45-a-follower-that-falls-behind-completes-few-blocks.md)
-- [M46: late blocks on equal links at two thirds load (open)](bug-M46-late-blocks-on-equal-links.md)
+- [M45: a follower that falls behind completes few blocks](bug-M45-a-follower-that-falls-behind-completes-few-blocks.md)
+- [M46: late blocks on equal links at two thirds load](bug-M46-late-blocks-on-equal-links.md)
+- [M47: a long backlog starts all at once, and starves live blocks](bug-M47-a-long-backlog-starts-all-at-once.md)
+- [M48: a very slow link competes with its own first pieces](bug-M48-a-very-slow-link-competes-with-itself.md)
 - [O1: a founder's spare displaced the active process](bug-O1-a-founders-spare-took-over.md)
 - [O2: the doctor fails before an upgrade](bug-O2-the-doctor-fails-before-an-upgrade.md)
 - [O3: the space of one proposer](bug-O3-the-space-of-one-proposer.md)
@@ -1081,6 +1136,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [O40: the CLI refused an authority on P-521 that signs with SHA-256](bug-O40-an-authority-on-p521.md)
 - [X8: a test failed in CI, and its message was lost (open)](bug-X8-a-failure-without-a-message.md)
 - [X16: a late harness counts past a block's window](bug-X16-a-late-harness-counts-past-the-window.md)
+- [X17: no liar spoke of grants, turns or past sets](bug-X17-no-liar-spoke-of-grants.md)
 - [N-late1: a fetch that waits for its turn is taken to be starved](bug-N-late1-a-fetch-that-waits-for-its-turn-is-taken-to-be-starved.md)
 - [N-late2: a restarted node finds ten blocks a second](bug-N-late2-a-restarted-node-finds-ten-blocks-a-second.md)
 - [N-late3: the checker charges a proposer for a long refill](bug-N-late3-the-checker-charges-a-proposer-for-a-long-refill.md)

@@ -2,7 +2,6 @@
 //!
 //! A state says what the link is offered, by real traffic and by trains. A reading of either is an
 //! event, and [`Controller::step`] has the transitions.
-//!
 //! Real traffic never takes the estimate below what peers have just acknowledged. But peers choose
 //! whom a relay sends to, so all who report on it may be liars. A train's helpers are drawn by lot.
 //! So trains check what real traffic *claims*, and once they have refuted a claim, they alone decide.
