@@ -10,4 +10,4 @@
 
 **Tests.** Its script, and `a_node_that_has_not_noticed_a_cut_gives_no_older_header`.
 
-**Cost.** `/header` takes a round trip to a quorum unless the block is of the current slot. Among 50 nodes, calls in sequence fell from 1,300 a second to 22, and a busy proposer took 1.3 s.
+**Cost.** `/header` takes a round trip to a quorum unless the block is of the current slot. Among seven nodes, calls in sequence fell from 1,300 a second to 22. Among 50, a busy proposer took 1.3 s.
