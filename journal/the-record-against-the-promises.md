@@ -93,3 +93,241 @@ The rows are those of the list of promises at 2e02cc78: B from the brief, P from
 - Data was on tmpfs, and most blocks were under 100 kB.
 - In six runs a mistake of the driver kept some nodes from starting. Their checks of starts, recovery and insisting clients are left out.
 - The checker excuses *expired* of bytes that only a follower was supplied with, and `left_set` at a validator whose sets have expired.
+
+## The last record
+
+This is [the record's own run](../tests/bugs/ledgers/promises/README.md) on a debug build of 5765863b, with `--seed 1`: 16 modes with 330,084 requests and 495 faults, and one case for each promise that a random load does not reach.
+Only the fix of C159 came later. It exercised 277 of the 373 rows, and broke 36. It has no wrong bytes, second signature or lost confirmed chunk. Sets had ten validators at most, data was on tmpfs, and there were no power cuts.
+
+| where | what broke | bug |
+|---|---|---|
+| the mode `loss` | every check of time, readiness, certificates, events and drains in the table, and six of the denials of a block that is owed in part | M49, and probably W185 |
+| the mode `disks` | six such denials at a node with a damaged disk; a follower was ready without two blocks within 2 s of losing its directory | not traced |
+| the mode `told-spares` | a node that had not been told its slots for over a second published in an old one | not traced. The promise goes by the node's own slot, and the checker by the chain's |
+| the cases | ten blocks of 60 kB cost the slow validator 1.22 MB, where the check allows 0.9 | listed as a known issue |
+
+The other 13 modes broke nothing. Rows on one line have the same counts. *Known* counts breaks that a relaxation of the list describes. A line names at most three of its checks, and each covers only a part of its row.
+
+| rows | checks | breaks | known | what was checked, or what broke |
+|---|--:|--:|--:|---|
+| B1 B2 B4 P1 P22 U54 | 33,049 | 0 | 0 | never other bytes |
+| B3 P65 R1 | 3,137 | **21** | 3 | blocks come in two seconds: 21; known beyond the p99: 3 |
+| B5 B11 P5 P126 R6 | 583 | 0 | 0 | a bad block is never available |
+| B6 P75 | 12 | 0 | 0 | the cap belongs to the root, the upload is capped |
+| B7 P87 P89 | 86,035 | 0 | 0 | an owed block is not denied, custody is kept |
+| B8 | 160,600 | 0 | 0 | an owed block is not denied, an owed block is served, custody is kept |
+| B9 | 484 | 0 | 0 | a client that insists gets the block, blocks come in two seconds |
+| B12 | 54,527 | **92** | 0 | a calm network answers: 92 |
+| B13 | 20,325 | **9** | 9 | signs only in turn: 1; a ready node has its share: 8; known R13: 9 |
+| B14 | 87,951 | 0 | 0 | a drain loses nothing, a ready node has its supplies back, an owed block is not denied |
+| P2 | 4,239 | 0 | 0 | lengths at the edges, one root for the same bytes |
+| P3 R5 U19 | 55,530 | 0 | 0 | refusals are well formed |
+| P4 X5 | 2 | 0 | 0 | a certified block over the limit, over the limit |
+| P6 | 65,493 | 0 | 0 | a good block is never invalid |
+| P7 | 22 | 0 | 0 | evidence verifies offline |
+| P8 P15 | 1,308 | 0 | 0 | a node that heard nobody denies nothing |
+| P9 | 24,602 | **12** | 0 | a block that is owed in part is not denied: 12 |
+| P10 P29 R3 | 2,486 | **3** | 0 | a client that insists gets the block: 3 |
+| P11 | 23,661 | 0 | 0 | a verdict never goes back |
+| P12 | 3 | 0 | 0 | a failing disk still gives blocks |
+| P13 P14 R14 X8 U9 | 69,363 | 0 | 0 | a retained block is not expired |
+| P16 U8 | 2,093 | 0 | 0 | a named old slot, an old block is not missing |
+| P17 | 1,311 | 0 | 0 | a node that heard nobody denies nothing, an outvoted node, past the last slot blocks come |
+| P18 U12 | 23,073 | 0 | 0 | a certified header is not denied |
+| P20 | 71,000 | **9** | 0 | a live node raises every verdict: 9 |
+| P21 | 14,934 | 0 | 0 | a broken stream is abandoned, a certified block is never abandoned, slices are the block |
+| P24 | 29,440 | 0 | 0 | never other bytes |
+| P25 | 13,591 | **11** | 9 | a client that insists gets the block: 3; a ready node has its share: 8; known R13: 9 |
+| P26 P134 U116 | 1 | 0 | 0 | an unlisted follower |
+| P27 | 4,677 | 0 | 0 | certificates are sound |
+| P28 P92 R9 U13 | 61,455 | 0 | 0 | custody is kept |
+| P30 | 1,527 | **2** | 0 | dispersal returns: 2 |
+| P31 U40 | 2 | 0 | 0 | cannot disperse, too few are up |
+| P32 P33 | 3,016 | 0 | 0 | certificates are sound, no certificate by an old set |
+| P34 | 2,226 | 0 | 0 | aggregates verify, another set refuses a certificate |
+| P35 | 1 | 0 | 0 | a follower gives no receipt |
+| P36 | 768 | **1** | 0 | any node gathers a certificate: 1 |
+| P37 P38 | 3,227 | 0 | 0 | aggregates verify |
+| P39 | 3,891 | 0 | 0 | aggregates verify, an edited certificate is refused, another set refuses a certificate |
+| P40 | 3 | 0 | 0 | a bad set, a false proof of possession |
+| P41 R11 | 91,497 | 0 | 0 | one signature |
+| P42 | 6,287 | **1** | 0 | signs only in turn: 1 |
+| P43 P44 | 91,498 | 0 | 0 | an emptied node waits for peers, one signature |
+| P46 | 2 | 0 | 0 | an emptied node waits for peers, past the last slot |
+| P47 | 289 | 0 | 0 | past the last slot, signs only in turn |
+| P48 | 8,108 | 0 | 0 | a spare stands by, one signature |
+| P49 | 8,108 | 0 | 0 | a cut off twin signs nothing, one signature |
+| P50 | 8,110 | 0 | 0 | a spare takes over, all recover, one signature |
+| P51 U37 | 8,107 | 0 | 0 | one signature |
+| P52 | 92,281 | 0 | 0 | a restart ends a stream, an honest stream is not contradicted, one signature |
+| P53 U36 | 91,498 | 0 | 0 | one signature, other bytes for a slot |
+| P54 | 1 | 0 | 0 | a lost guard |
+| P56 | 21,182 | 0 | 0 | evidence verifies offline, only equivocators are marked |
+| P57 | 8,556 | 0 | 0 | a refusal signs nothing, a refused block is not signed, overload is refused |
+| P58 | 2,796 | 0 | 0 | a list has every certified block |
+| P59 | 1 | 0 | 0 | the same bytes twice |
+| P60 | 32,385 | 0 | 0 | a list has every certified block, one signature |
+| P61 | 21,160 | 0 | 0 | only equivocators are marked |
+| P63 | 1 | **1** | 0 | small blocks cost little: 1 |
+| P64 | 1 | 0 | 0 | no ahead |
+| P66 | 1 | 0 | 0 | a slower link |
+| P70 U43 | 1 | 0 | 0 | overload is refused |
+| P71 U4 | 44,544 | 0 | 0 | a get ends |
+| P72 | 1 | 0 | 0 | old blocks come |
+| P74 U118 | 1 | 0 | 0 | a follower of the proposer |
+| P76 | 1 | 0 | 0 | the cap belongs to the root |
+| P79 | 1 | 0 | 0 | a streams cap |
+| P85 | 9,109 | 0 | 0 | a failing disk confirms nothing, custody is kept |
+| P86 | 176,360 | 0 | 0 | an owed block is not denied, an owed block is served, chunks are proven |
+| P88 U30 | 1 | 0 | 0 | a false jump |
+| P90 U46 | 458 | 0 | 0 | a ready node has its supplies back |
+| P91 U50 | 687 | **1** | 0 | a validators supply can be fetched: 1 |
+| P93 P104 R13 | 12,732 | **8** | 9 | a ready node has its share: 8; known R13: 9 |
+| P94 U94 | 1,929 | **1** | 0 | a drain ends in a calm network: 1 |
+| P95 | 830 | 0 | 0 | a drain outlasts a restart, a draining node confirms nothing |
+| P97 | 1,077 | 0 | 0 | a confirmed set stays |
+| P99 U108 | 2 | 0 | 0 | an upgrade keeps blocks, an upgrade keeps the guard |
+| P100 | 12,263 | 0 | 0 | custody is kept, lost hints |
+| P101 | 8,873 | **98** | 0 | a client that insists gets the block: 3; dispersal returns: 2; all recover: 1; a calm network answers: 92 |
+| P102 | 16,432 | 0 | 0 | a flipped bit, chunks are proven, nodes start and stop |
+| P103 | 13,190 | **8** | 9 | a ready node has its share: 8; known R13: 9 |
+| P105 | 2 | 0 | 0 | a bad chunk is fetched again, a flipped bit |
+| P106 | 9,120 | 0 | 0 | a disk recovers, a failing disk confirms nothing, a failing disk is reported |
+| P107 | 9,108 | 0 | 0 | all recover, custody is kept |
+| P108 | 9,110 | 0 | 0 | a failed read, a read is tried again, all recover |
+| P111 | 1 | 0 | 0 | a deleted directory is refilled |
+| P112 | 1 | 0 | 0 | a replaced directory is refilled |
+| P113 | 674 | 0 | 0 | nodes start and stop, other files stay, the directory is locked |
+| P114 | 673 | 0 | 0 | another keys directory, nodes start and stop |
+| P115 | 1 | 0 | 0 | another set for a slot |
+| P116 | 2 | 0 | 0 | a damaged set, a damaged set is given again |
+| P117 P120 | 48,166 | 0 | 0 | old blocks leave |
+| P118 U53 | 1 | 0 | 0 | space for a block |
+| P119 | 1 | 0 | 0 | stored once |
+| P124 U58 | 1 | 0 | 0 | too much ahead |
+| P127 | 783 | 0 | 0 | logs have no secret or panic, nodes start and stop |
+| P128 | 6,868 | 0 | 0 | memory is bounded |
+| P130 | 6,868 | 0 | 0 | no honest peer is banned |
+| P131 | 2 | 0 | 0 | event streams are limited, searches are limited |
+| P132 | 7 | 0 | 0 | a wrong token, the read token changes nothing |
+| P133 | 111 | 0 | 0 | logs have no secret or panic |
+| P136 | 1 | 0 | 0 | other wire versions |
+| P137 | 2 | 0 | 0 | another keys directory, signatures bind the chain |
+| X7 | 2,092 | 0 | 0 | an old block is not missing |
+| X11 | 12,733 | **8** | 9 | a ready node has its share: 8; known R13: 9 |
+| U1 | 33,632 | 0 | 0 | a bad block is never available, never other bytes |
+| U2 | 23,683 | **12** | 0 | a block that is owed in part is not denied: 12 |
+| U3 | 1,309 | 0 | 0 | a node that heard nobody denies nothing, past the last slot nothing is missing |
+| U5 U51 | 1 | 0 | 0 | a wanted block is supplied |
+| U6 | 2,487 | **3** | 0 | a client that insists gets the block: 3 |
+| U7 | 5,808 | 0 | 0 | a retained block is not expired |
+| U10 | 1 | 0 | 0 | over the limit |
+| U11 | 33,050 | 0 | 0 | never other bytes, range past the end |
+| U14 | 77,215 | 0 | 0 | a failed read, chunks are proven, custody is kept |
+| U15 | 23 | 0 | 0 | evidence verifies offline, no evidence of a good block |
+| U16 | 20,128 | **92** | 0 | a calm network answers: 92 |
+| U17 | 23,841 | **1** | 0 | any node gathers a certificate: 1 |
+| U18 | 3,889 | 0 | 0 | aggregates verify, an edited certificate is refused |
+| U20 U38 | 1 | 0 | 0 | the same bytes again |
+| U21 | 1 | 0 | 0 | explain |
+| U24 | 1 | 0 | 0 | the directory is locked |
+| U27 U33 | 1 | 0 | 0 | a builder with no stake |
+| U28 | 1 | 0 | 0 | slots may differ |
+| U29 | 28,234 | 0 | 0 | a slot too high, going back, true slots names and sets are taken |
+| U31 | 28,232 | 0 | 0 | true slots names and sets are taken |
+| U32 | 415 | 0 | 0 | a client that insists gets the block |
+| U35 | 3 | 0 | 0 | a far slot, out of turn, too large |
+| U39 | 4,678 | 0 | 0 | certificates are sound, swell verify |
+| U41 | 8,555 | 0 | 0 | a refusal signs nothing, a refused block is not signed |
+| U42 | 1 | 0 | 0 | advice |
+| U45 | 89,207 | **4** | 0 | a client that insists gets the block: 3; a validators supply can be fetched: 1 |
+| U47 | 1 | 0 | 0 | room for a live block |
+| U48 | 1 | 0 | 0 | supplies are limited |
+| U49 | 3 | 0 | 0 | a supply is not saved |
+| U52 | 4,231 | 0 | 0 | one root for the same bytes, stored once |
+| U55 | 2 | 0 | 0 | an item cut short, an item too long |
+| U56 | 2 | 0 | 0 | known, known is cached |
+| U57 | 2 | 0 | 0 | ahead out of turn, no ahead |
+| U59 U109 | 1 | 0 | 0 | no cache |
+| U60 | 4,232 | 0 | 0 | a stream, one root for the same bytes, swell publish stream |
+| U61 | 18,622 | 0 | 0 | a certified block is never abandoned, a reader gets a certified block, slices are the block |
+| U62 | 3,689 | 0 | 0 | a reader gets a certified block |
+| U63 | 1 | 0 | 0 | a reader names a proposer |
+| U64 | 7,294 | 0 | 0 | slices are the block |
+| U65 | 1 | 0 | 0 | a slice is cut early |
+| U66 | 1 | 0 | 0 | a stream too late |
+| U67 | 786 | 0 | 0 | a broken stream is abandoned, a broken stream uses its slot, a restart ends a stream |
+| U68 | 1 | 0 | 0 | a stream too large |
+| U69 | 1 | 0 | 0 | an idle stream |
+| U70 | 1 | 0 | 0 | a streams bytes again |
+| U71 | 1 | 0 | 0 | swell publish stream |
+| U72 | 5,507 | **9** | 0 | a live node raises every verdict: 9 |
+| U73 | 61,478 | 0 | 0 | a follower gives no receipt, custody is kept, evidence verifies offline |
+| U74 U75 U76 | 219,830 | 0 | 0 | events go on after a break |
+| U78 | 29,309 | 0 | 0 | a confirmed set stays, true slots names and sets are taken |
+| U80 | 1 | 0 | 0 | a new sets first block |
+| U81 | 1 | 0 | 0 | told late |
+| U82 | 1 | 0 | 0 | no certificate by an old set |
+| U83 | 2 | 0 | 0 | another set for a slot, sets go in order |
+| U84 | 17 | 0 | 0 | future sets |
+| U85 | 3 | 0 | 0 | a set within another, past the last slot, past the last slot blocks come |
+| U86 | 2 | 0 | 0 | a bad set |
+| U87 | 4 | 0 | 0 | a bad set, a false proof of possession, a true entry |
+| U88 U91 | 1 | 0 | 0 | a reload takes an epoch |
+| U92 | 1 | 0 | 0 | an outvoted node |
+| U93 | 1 | 0 | 0 | a certified block over the limit |
+| U95 | 9,383 | 0 | 0 | a draining node confirms nothing, a refused block is not signed |
+| U96 | 831 | 0 | 0 | a drain is cancelled, a drain outlasts a restart, a draining node confirms nothing |
+| U97 | 1 | 0 | 0 | a followers drain waits |
+| U98 | 13,191 | **8** | 9 | a ready node has its share: 8; known R13: 9 |
+| U99 | 1 | 0 | 0 | a lost supply is named |
+| U100 | 1 | 0 | 0 | only the key is needed |
+| U101 | 902 | **2** | 3 | a ready node has its share: 2; known R13: 3 |
+| U102 | 11 | 0 | 0 | a disk recovers, a failing disk is reported, a failing disk still gives blocks |
+| U103 | 5,581 | 0 | 0 | custody is kept |
+| U104 | 672 | 0 | 0 | nodes start and stop |
+| U105 | 90,896 | **93** | 0 | all recover: 1; a calm network answers: 92 |
+| U106 | 2 | 0 | 0 | other wire versions, swell version |
+| U107 | 1 | 0 | 0 | no downgrade |
+| U110 | 16,663 | 0 | 0 | a refused block is not signed, a spare stands by, a spare takes no supply |
+| U111 | 1,101 | 0 | 0 | a ready node has its share, a spare takes over |
+| U112 | 1 | 0 | 0 | a cut off twin signs nothing |
+| U113 | 2 | 0 | 0 | a follower does not publish, a follower of the proposer |
+| U114 | 11,283 | **8** | 9 | a ready node has its share: 8; known R13: 9 |
+| U115 | 2 | 0 | 0 | an unlisted follower, too many followers |
+| U119 | 1 | 0 | 0 | a follower in a set |
+| U120 | 6 | 0 | 0 | a wrong token, open paths, tls |
+| U121 | 7 | 0 | 0 | the read token changes nothing, the read token reads |
+| U122 | 5 | 0 | 0 | open paths, the socket is removed |
+| U123 | 1 | 0 | 0 | tls |
+| U124 | 1 | 0 | 0 | ca file |
+| U125 | 1 | 0 | 0 | the monitor |
+| U126 | 1 | 0 | 0 | join writes private files |
+| U127 | 1 | 0 | 0 | a readable key |
+| U128 | 3 | 0 | 0 | forms of a key, no key |
+| U129 | 4 | 0 | 0 | a bad address |
+| U131 | 1 | 0 | 0 | a flag beats the rest |
+| U134 | 1 | 0 | 0 | an idle connection |
+| U135 | 1 | 0 | 0 | a stalled body |
+| U137 | 1 | 0 | 0 | event streams are limited |
+| U138 | 1 | 0 | 0 | searches are limited |
+| U140 | 1 | 0 | 0 | a long head |
+| U141 | 1 | 0 | 0 | refusals are counted |
+| U142 | 2 | 0 | 0 | swell get |
+| U143 | 1 | 0 | 0 | swell read |
+| U144 | 14 | **1** | 0 | a drain ends in a calm network: 1 |
+| U145 | 1 | 0 | 0 | swell doctor |
+| U146 | 1 | 0 | 0 | swell status |
+| U147 | 2 | 0 | 0 | swell blocks, swell publish |
+| U148 | 23 | 0 | 0 | evidence verifies offline, swell verify |
+| U149 | 7 | 0 | 0 | a failing disk is reported, open paths |
+| U150 | 1 | 0 | 0 | the log |
+| U151 | 5 | 0 | 0 | metrics |
+| U154 | 217 | 0 | 0 | a client that insists gets the block |
+| U155 | 1 | 0 | 0 | an mtu of 1280 |
+| U156 | 1 | 0 | 0 | a link is measured |
+| U157 | 1 | 0 | 0 | a ceiling |
+| U161 | 1 | 0 | 0 | the python client |
+| U166 | 2 | 0 | 0 | the python client, the python client raises |
+
+**Not exercised:** B10, P19, P23, P45, P55, P62, P67, P68, P69, P73, P77, P78, P80, P81, P82, P83, P84, P96, P98, P109, P110, P121, P122, P123, P125, P129, P135, P138, R2, R4, R7, R8, R10, R12, R15, X1, X2, X3, X4, X6, X9, X10, X12, X13, X14, X15, X16, X17, X18, X19, X20, X21, U22, U23, U25, U26, U34, U44, U77, U79, U89, U90, U117, U130, U132, U133, U136, U139, U152, U153, U158, U159, U160, U162, U163, U164, U165, U167, U168, U169, U170, U171, U172, U173, U174, U175, U176, U177, U178, U179, U180, U181, U182, U183, U184, U185.

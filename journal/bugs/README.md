@@ -1075,6 +1075,8 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [C155: a half-sent block stalls a drain behind NAT](bug-C155-a-half-sent-block-stalls-a-drain-behind-nat.md)
 - [C156: a ready follower withholds every past header while its upstream refills](bug-C156-a-refilling-upstream-withholds-headers.md)
 - [C157: a failover beside 30% offline stops every certificate (open)](bug-C157-a-failover-beside-30-percent-offline-stops-every-certificate.md)
+- [C158: an upgrade of a chain with no block yet leaves no node ready (open)](bug-C158-an-upgrade-of-a-chain-with-no-block-yet-leaves-no-node-ready.md)
+- [C159: a rich proposer stops ending its empty slots while peers are down](bug-C159-a-rich-proposer-stops-ending-empty-slots.md)
 - [M23: missed blocks wait behind later ones until they expire](bug-M23-missed-blocks-wait-behind-later-ones-until-they-expire.md)
 - [M24: a follower at half load gets no old block](bug-M24-a-follower-at-half-load-gets-no-old-block.md)
 - [M25: validators that keep only their lanes never sign a certificate](bug-M25-a-lane-never-signed.md)
@@ -1095,6 +1097,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [M46: late blocks on equal links at two thirds load](bug-M46-late-blocks-on-equal-links.md)
 - [M47: a long backlog starts all at once, and starves live blocks](bug-M47-a-long-backlog-starts-all-at-once.md)
 - [M48: a very slow link competes with its own first pieces](bug-M48-a-very-slow-link-competes-with-itself.md)
+- [M49: repeated spells of loss leave frequent proposers slow (open)](bug-M49-repeated-spells-of-loss-leave-estimates-low.md)
 - [O1: a founder's spare displaced the active process](bug-O1-a-founders-spare-took-over.md)
 - [O2: the doctor fails before an upgrade](bug-O2-the-doctor-fails-before-an-upgrade.md)
 - [O3: the space of one proposer](bug-O3-the-space-of-one-proposer.md)

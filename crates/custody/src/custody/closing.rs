@@ -112,7 +112,7 @@ impl Closing {
 /// True if this node's slot is far beyond any that its peers have named.
 fn has_jumped(cx: &Env) -> bool {
     let calendar = cx.members.calendar();
-    cx.view.proven < calendar.before(cx.members.slot(), calendar.retained() / 4)
+    cx.view.named < calendar.before(cx.members.slot(), calendar.retained() / 4)
         && !quorum::is_own(cx.members)
 }
 

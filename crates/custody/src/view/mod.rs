@@ -93,6 +93,8 @@ pub struct View {
     latest: Slot,
     /// A slot that over a third of the stake is in, or has passed. Blocks may expire by it.
     pub proven: Slot,
+    /// The latest slot that any one peer has named. It may be a lie.
+    pub(crate) named: Slot,
     /// A slot that an honest peer has once reached. It is beyond the current one while the chain replays.
     pub(crate) reached: Slot,
     /// This node's own slot expires blocks only up to about this one.

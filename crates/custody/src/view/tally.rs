@@ -102,6 +102,7 @@ impl Tally<'_> {
             has_left: self.has_left(),
             latest: self.honest_slot(|answer| answer.least_slot_now(now, members)),
             proven: self.proven_slot(),
+            named: self.answers().map(|(_, it)| it.state.slot).max().unwrap_or(0),
             reached: self.honest_max(self.epoch(), |answer| answer.state.reached),
             supported: self.supported_slot(local),
             least: self.answers().map(|(_, it)| it.likely_slot_now(now, members)).min(),

@@ -339,3 +339,17 @@ fn a_proposer_that_alone_is_told_a_false_slot_passes_none_for_its_own_reader() {
     custody.handle(net.now, members, Input::AskProposer(slot, key));
     assert_eq!(custody.poll_pass(), None);
 }
+
+#[test]
+fn a_proposer_whose_live_peers_hold_only_a_third_passes_slots_for_its_own_reader() {
+    let mut net = Net::new(3, 0, by_default);
+    net.advance(4);
+    net.run(5);
+    net.stop(2);
+    net.advance(40);
+    net.run(5);
+    let (key, slot) = (net.config(0).key.public(), net.slot - 10);
+    let (custody, members) = net.nodes[0].process.as_mut().unwrap();
+    custody.handle(net.now, members, Input::AskProposer(slot, key));
+    assert!(custody.poll_pass().is_some());
+}
