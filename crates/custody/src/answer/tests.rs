@@ -6,7 +6,7 @@ const RETAINED: Slot = 30;
 
 /// Every combination of the inputs, with one slot of each kind.
 fn all() -> impl Iterator<Item = Evidence> {
-    (0..1u32 << 13).map(|bits| {
+    (0..1u32 << 11).map(|bits| {
         let flag = |at: u32| bits >> at & 1 == 1;
         let slot =
             |at: u32| [None, Some(AGED), Some(OUTRUN), Some(RETAINED)][(bits >> at & 3) as usize];
@@ -19,29 +19,20 @@ fn all() -> impl Iterator<Item = Evidence> {
                 latest_slot: slot(3),
             },
             network: Network { is_current: flag(5), retained_from: RETAINED, aged: OUTRUN },
-            replies: Replies {
-                is_coming: flag(6),
-                latest_slot: slot(7),
-                is_denied: flag(9),
-                is_called_expired: flag(10),
-                refused_bytes: None,
-            },
-            named_slot: slot(11),
+            replies: Replies { is_coming: flag(6), latest_slot: slot(7), refused_bytes: None },
+            named_slot: slot(9),
         }
     })
 }
 
 #[test]
-fn expired_needs_every_known_slot_to_be_past_and_either_the_time_or_a_quorums_denial() {
+fn expired_needs_a_named_slot_and_every_known_slot_to_be_past_its_slots_and_its_time() {
     let expired = Vec::from_iter(all().filter(|it| it.absence() == Absence::Expired));
     assert!(!expired.is_empty());
     for it in expired {
         let latest = it.named_slot.max(it.ledger.latest_slot).max(it.replies.latest_slot);
         assert!(latest < Some(RETAINED) && !it.ledger.may_hold && !it.replies.is_coming, "{it:?}");
-        assert!(
-            it.replies.is_denied || (it.named_slot, latest) == (Some(AGED), Some(AGED)),
-            "{it:?}"
-        );
+        assert_eq!((it.named_slot, latest), (Some(AGED), Some(AGED)), "{it:?}");
     }
 }
 

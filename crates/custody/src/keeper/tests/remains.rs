@@ -53,7 +53,7 @@ fn a_header_over_the_limit_withholds_a_live_slots_list_only_until_a_quorum_lacks
     });
     let doubts = |net: &Net| {
         let (custody, members) = net.nodes[3].process.as_ref().unwrap();
-        custody.doubts_slot(net.now, members, 1)
+        custody.knows_headers(net.now, members, 1).is_err()
     };
     net.run(5);
     net.stop(1);
@@ -62,7 +62,6 @@ fn a_header_over_the_limit_withholds_a_live_slots_list_only_until_a_quorum_lacks
     net.run(30);
     assert!(doubts(&net));
     net.start(1);
-    net.input(3, Input::Close(1));
     assert!(net.run_until(3, |net| !doubts(net)));
     assert!(!net.run_until(200, doubts));
 }

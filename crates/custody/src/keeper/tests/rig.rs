@@ -528,9 +528,6 @@ impl Net {
     pub fn call(&mut self, node: usize, step: impl FnOnce(&mut Custody, Time, &mut Membership)) {
         let Some((custody, members)) = &mut self.nodes[node].process else { return };
         step(custody, self.now, members);
-        while let Some(slots) = custody.poll_pass() {
-            custody.on_given_up(self.now, members, slots);
-        }
         while let Some(output) = self.nodes[node].process.as_mut().unwrap().0.poll_output() {
             match output {
                 Output::Live(command) => self.obey(node, command),

@@ -15,17 +15,11 @@ pub fn published_to_those_told(net: &mut Net, root: Root, told: usize) {
 }
 
 /// Asks as a client does until there is an answer, and gives that header's slot.
-fn first_answer(net: &mut Net, node: usize, root: Root, slot: u64) -> Option<u64> {
-    let asked_at = net.now;
+fn first_answer(net: &mut Net, node: usize, root: Root, _slot: u64) -> Option<u64> {
     for _ in 0..40 {
-        let (custody, members) = net.nodes[node].process.as_ref().unwrap();
-        if let Some(input) = custody.dispute(net.now, members, crate::Subject::Root(root), asked_at)
-        {
-            net.input(node, input);
-        } else if let Ok(header) = net.header(node, root) {
+        if let Ok(header) = net.header(node, root) {
             return header.map(|header| header.slot);
         }
-        net.input(node, Input::Close(slot));
         net.tick();
     }
     panic!("there is no answer");
@@ -52,7 +46,6 @@ fn in_a_large_set_those_that_skip_a_round_do_not_speak_for_their_links() {
     (0..6).for_each(|_| net.advance(1));
     net.tick();
     for node in 100..110 {
-        net.input(node, Input::Close(1));
         assert_eq!(first_answer(&mut net, node, root, 1), Some(1));
     }
 }
@@ -115,30 +108,6 @@ fn emptied_nodes_do_not_rule_out_a_header_that_the_last_signer_lists() {
 }
 
 #[test]
-fn a_denial_waits_for_lists_that_are_newer_than_the_question() {
-    let mut net = Net::new(4, 0, by_default);
-    net.nodes[3].delayed_mail = Some(Vec::new());
-    net.pause(Duration::from_millis(1));
-    let (root, asked_at) = (published(&mut net, 0..3), net.now);
-    net.advance(1);
-    let awaited = |net: &Net| {
-        let (custody, members) = net.nodes[3].process.as_ref().unwrap();
-        [
-            crate::Subject::Root(root),
-            crate::Subject::Slot(1),
-            crate::Subject::Block(2, root),
-            crate::Subject::Root(unknown()),
-        ]
-        .map(|subject| custody.dispute(net.now, members, subject, asked_at))
-    };
-    awaited(&net).into_iter().for_each(|it| net.input(3, it.expect("the block is denied")));
-    assert!(awaited(&net).iter().all(Option::is_some));
-    net.release(3);
-    assert!(awaited(&net).iter().all(Option::is_none));
-    assert!(net.header(3, root).unwrap().is_some());
-}
-
-#[test]
 fn restored_signers_do_not_rule_out_a_header_that_another_signer_lists() {
     for is_one_wiped in [true, false] {
         let mut net = without_schedule(7);
@@ -198,60 +167,6 @@ fn restarts_do_not_withhold_a_header_whose_bytes_two_validators_have_seen_again(
     assert_eq!([2, 6].map(|node| first_answer(&mut net, node, root, 2)), [Some(1); 2]);
 }
 
-#[test]
-fn a_validator_behind_nat_denies_no_header_before_its_links_have_noticed_a_cut() {
-    let mut net = Net::new(8, 4, by_default);
-    net.run(5);
-    // Nodes 2, 3 and 7 hear only each other, and their other links stay up.
-    net.tamper = |_, (from, to), message| {
-        if [2, 3, 7].contains(&from) != [2, 3, 7].contains(&to) {
-            *message = Repair::Located { id: 0, positions: Default::default() }.into();
-        }
-        (from, to)
-    };
-    let root = published(&mut net, [0, 1, 4, 5, 6]);
-    net.pause(Duration::from_millis(1));
-    let asked_at = net.now;
-    for _ in 0..8 {
-        net.input(7, Input::Check);
-        let (custody, members) = net.nodes[7].process.as_ref().unwrap();
-        let waits =
-            custody.dispute(net.now, members, crate::Subject::Root(root), asked_at).is_some();
-        assert!(waits || net.header(7, root) != Ok(None), "it is denied");
-        net.tick();
-    }
-    net.tamper = |_, ends, _| ends;
-    assert_eq!(first_answer(&mut net, 7, root, 1), Some(1));
-    assert_eq!(first_answer(&mut net, 7, unknown(), 1), None);
-}
-
-#[test]
-fn a_large_sets_minority_denies_no_header_before_it_has_noticed_a_cut() {
-    let mut net = Net::new(140, 0, by_default);
-    net.run(5);
-    // The first 85 hear only each other, and their other links stay up.
-    net.tamper = |_, (from, to), message| {
-        if (from < 85) != (to < 85) {
-            *message = Repair::Located { id: 0, positions: Default::default() }.into();
-        }
-        (from, to)
-    };
-    let root = published(&mut net, 85..140);
-    net.pause(Duration::from_millis(1));
-    let asked_at = net.now;
-    for node in (0..8).flat_map(|_| 1..11) {
-        net.input(node, Input::Check);
-        let (custody, members) = net.nodes[node].process.as_ref().unwrap();
-        let waits = custody.dispute(net.now, members, crate::Subject::Root(root), asked_at);
-        assert!(waits.is_some() || net.header(node, root) != Ok(None), "it is denied");
-        if node == 10 {
-            net.tick();
-        }
-    }
-    net.tamper = |_, ends, _| ends;
-    assert_eq!(first_answer(&mut net, 1, unknown(), 1), None);
-}
-
 /// A large set in which three in ten stay linked, and end no list.
 fn with_silent_links() -> Net {
     let mut net = Net::new(140, 0, by_default);
@@ -299,57 +214,4 @@ fn a_validator_that_relies_on_its_links_denies_a_header_while_some_are_down() {
         net.run(20);
         assert_eq!(first_answer(&mut net, count - 1, unknown(), 1), None);
     }
-}
-
-#[test]
-fn a_node_that_has_not_noticed_a_cut_gives_no_older_header() {
-    let mut net = Net::new(4, 0, by_default);
-    let root = published(&mut net, 0..4);
-    net.nodes[3].delayed_mail = Some(Vec::new());
-    net.advance(1);
-    net.publish(root, 0..3);
-    net.tick();
-    let (custody, members) = net.nodes[3].process.as_ref().unwrap();
-    assert!(custody.dispute(net.now, members, crate::Subject::Root(root), net.now).is_some());
-    net.release(3);
-    assert_eq!(first_answer(&mut net, 3, root, 2), Some(2));
-}
-
-#[test]
-fn a_known_blocks_certificate_waits_for_no_survey() {
-    let mut net = Net::new(4, 0, by_default);
-    let root = published(&mut net, 0..4);
-    net.advance(1);
-    net.tick();
-    let (custody, members) = net.nodes[3].process.as_ref().unwrap();
-    let waits =
-        |root| custody.dispute(net.now, members, crate::Subject::Any(root), net.now).is_some();
-    assert_eq!([root, unknown()].map(waits), [false, true]);
-}
-
-#[test]
-fn a_proposer_that_alone_is_told_a_false_slot_passes_none_for_its_own_reader() {
-    let mut net = Net::new(4, 0, by_default);
-    net.advance(4);
-    net.run(5);
-    let (key, slot) = (net.config(0).key.public(), net.slot + 1);
-    let (custody, members) = net.nodes[0].process.as_mut().unwrap();
-    members.begin_slot(net.now, slot + 60);
-    custody.on_chain(net.now, members);
-    custody.handle(net.now, members, Input::AskProposer(slot, key));
-    assert_eq!(custody.poll_pass(), None);
-}
-
-#[test]
-fn a_proposer_whose_live_peers_hold_only_a_third_passes_slots_for_its_own_reader() {
-    let mut net = Net::new(3, 0, by_default);
-    net.advance(4);
-    net.run(5);
-    net.stop(2);
-    net.advance(40);
-    net.run(5);
-    let (key, slot) = (net.config(0).key.public(), net.slot - 10);
-    let (custody, members) = net.nodes[0].process.as_mut().unwrap();
-    custody.handle(net.now, members, Input::AskProposer(slot, key));
-    assert!(custody.poll_pass().is_some());
 }

@@ -37,7 +37,6 @@ fn gives_header(net: &Net, node: usize, root: Root) -> bool {
 fn lists_slot(net: &Net, node: usize, slot: Slot) -> bool {
     let (custody, members) = net.nodes[node].process.as_ref().unwrap();
     custody.knows_headers(net.now, members, slot).is_ok()
-        && !custody.doubts_slot(net.now, members, slot)
 }
 
 #[track_caller]
@@ -184,12 +183,6 @@ fn an_emptied_signer_completes_no_quorum_for_the_slots_before_its_start() {
         for node in 2..5 {
             assert!(
                 is_ready(&net, node) && lists_slot(&net, node, 9) && !lists_slot(&net, node, 2)
-            );
-            let (custody, members) = net.nodes[node].process.as_ref().unwrap();
-            assert!(custody.is_out_of_reach(net.now, members, 2));
-            assert_eq!(
-                [1, 9].map(|it| custody.may_be_superseded(net.now, members, it)),
-                [true, false]
             );
             assert!(earlier.is_none_or(|root| gives_header(&net, node, root)));
         }

@@ -134,14 +134,10 @@ impl Tree {
         let asked_at = self.net.now;
         for _ in 0..8 {
             let Follower { custody, members, .. } = &self.followers[node - FIRST];
-            let dispute =
-                custody.dispute(self.net.now, members, crate::Subject::Root(root), asked_at);
-            let input = match dispute {
-                _ if custody.needs_check(self.net.now, members, asked_at) => Input::ReadLists,
-                Some(Input::Check) => Input::Check,
-                _ => return Ok(custody.header(self.net.now, members, root)?.map(|it| it.slot)),
-            };
-            self.input(node, input);
+            if !custody.needs_check(self.net.now, members, asked_at) {
+                return Ok(custody.header(self.net.now, members, root)?.map(|it| it.slot));
+            }
+            self.input(node, Input::ReadLists);
             self.tick();
         }
         Err(Absence::CatchingUp)
@@ -232,77 +228,6 @@ fn a_follower_does_not_deny_a_header_that_its_upstream_cannot_judge() {
 }
 
 #[test]
-fn a_follower_closes_no_round_without_the_block_that_its_upstream_has_skipped() {
-    let mut tree = Tree::new(without_schedule(20));
-    let (node, root) = (tree.follow(&[19]), tree.net.block(100));
-    tree.net.pause(Duration::from_millis(1));
-    published_to_those_told(&mut tree.net, root, 19);
-    for _ in 0..20 {
-        tree.net.advance(1);
-        tree.tick();
-        tree.input(node, Input::Close(1));
-        let (Follower { custody, members, .. }, now) = (&tree.followers[0], tree.net.now);
-        if custody.is_closed(now, members, 1) && custody.knows_headers(now, members, 1).is_ok() {
-            return assert_eq!(tree.header(node, root), Ok(Some(1)));
-        }
-    }
-    panic!("the slot stays open");
-}
-
-/// Whether a node hears from the proposer of slot 1, and has its header by then.
-fn hear_proposer(tree: &mut Tree, node: usize, root: Root) -> (bool, bool) {
-    let key = tree.net.config(0).key.public();
-    for _ in 0..20 {
-        let (custody, members) = match node.checked_sub(FIRST).map(|nth| &tree.followers[nth]) {
-            Some(it) => (&it.custody, &it.members),
-            None => tree.net.nodes[node].process.as_ref().map(|it| (&it.0, &it.1)).unwrap(),
-        };
-        if let Some(is_heard) = custody.has_heard_proposer(tree.net.now, members, 1, key) {
-            return (is_heard, custody.keeper().facts(root, members).header.is_some());
-        }
-        let input = Input::AskProposer(1, key);
-        if node < FIRST {
-            tree.net.input(node, input)
-        } else {
-            tree.input(node, input)
-        }
-        tree.tick();
-    }
-    panic!("node {node} waits for ever");
-}
-
-#[test]
-fn a_proposer_that_is_cut_off_or_lags_may_yet_bring_a_block() {
-    for (count, is_cut_off) in [(4, true), (4, false), (140, true)] {
-        let mut tree = Tree::new(Net::new(count, 0, by_default));
-        tree.run(3);
-        let far = (1..count).find(|it| !tree.net.linked(0).contains(it)).unwrap_or(3);
-        let sentry = tree.follow(&[far]);
-        let (nodes, root) = ([tree.follow(&[sentry]), sentry, far, 1], tree.net.block(100));
-        tree.net.nodes[0].is_cut_off = is_cut_off;
-        tree.net.slot = 7;
-        (1..count).for_each(|node| tree.net.tell(node, 7));
-        assert_eq!(nodes.map(|node| hear_proposer(&mut tree, node, root)), [(false, false); 4]);
-        tree.net.nodes[0].is_cut_off = false;
-        tree.run(31);
-        tree.net.slot = 1;
-        tree.net.publish(root, [0]);
-        tree.net.advance(6);
-        assert_eq!(nodes.map(|node| hear_proposer(&mut tree, node, root)), [(true, true); 4]);
-    }
-}
-
-#[test]
-fn a_process_that_has_taken_over_does_not_speak_for_its_twins_slots() {
-    let mut tree = Tree::new(Net::new(4, 0, by_default));
-    let (nodes, root) = ([tree.follow(&[3]), 1, 0], tree.net.block(100));
-    tree.net.call(0, |custody, now, members| custody.on_twin(now, members));
-    tree.net.advance(6);
-    tree.run(5);
-    assert_eq!(nodes.map(|node| hear_proposer(&mut tree, node, root)), [(false, false); 3]);
-}
-
-#[test]
 fn a_follower_rules_out_a_header_that_its_upstream_has() {
     let mut tree = Tree::new(without_schedule(4));
     let sentry = tree.follow(&[3]);
@@ -312,69 +237,6 @@ fn a_follower_rules_out_a_header_that_its_upstream_has() {
     tree.net.advance(10);
     tree.run(15);
     assert_eq!([sentry, node].map(|node| tree.header(node, root)), [Ok(None); 2]);
-}
-
-#[test]
-fn a_follower_does_not_wait_twice_for_a_dead_proposer() {
-    let mut tree = Tree::new(Net::new(4, 0, by_default));
-    let (node, root) = (tree.follow(&[3]), tree.net.block(100));
-    tree.net.stop(0);
-    tree.net.advance(6);
-    assert_eq!(hear_proposer(&mut tree, node, root), (false, false));
-    tree.run(10);
-    let began_at = tree.net.now;
-    tree.input(node, Input::AskProposer(1, tree.net.config(0).key.public()));
-    assert_eq!(hear_proposer(&mut tree, node, root), (false, false));
-    assert!(tree.net.now - began_at < Duration::from_millis(500));
-}
-
-#[test]
-fn a_wiped_proposer_does_not_speak_for_its_earlier_slots() {
-    let mut tree = Tree::new(Net::new(4, 0, by_default));
-    let root = published(&mut tree.net, [0, 3]);
-    tree.net.stop(3);
-    tree.net.advance(1);
-    published(&mut tree.net, 0..3);
-    tree.net.advance(6);
-    tree.net.wipe(0);
-    tree.run(10);
-    assert_eq!(hear_proposer(&mut tree, 1, root), (false, false));
-}
-
-/// Ends slot 1 with no block.
-fn pass_empty_slot(tree: &mut Tree) {
-    tree.net.advance(6);
-    tree.run(5);
-}
-
-#[test]
-fn a_proposers_word_reaches_followers_and_validators_that_have_no_link_to_it() {
-    for count in [4, 140] {
-        let mut tree = Tree::new(Net::new(count, 0, by_default));
-        tree.run(3);
-        let far = (1..count).find(|it| !tree.net.linked(0).contains(it)).unwrap_or(3);
-        let sentry = tree.follow(&[far]);
-        let nodes = [tree.follow(&[sentry]), sentry, far, 1, 0];
-        pass_empty_slot(&mut tree);
-        assert_eq!(nodes.map(|node| hear_proposer(&mut tree, node, unknown()).0), [true; 5]);
-    }
-}
-
-#[test]
-fn a_restarted_proposer_does_not_speak_for_its_earlier_slots() {
-    for is_backup in [true, false] {
-        let mut tree = Tree::new(Net::new(7, 0, by_default));
-        let backup = tree.net.nodes[0].disk.clone();
-        let root = published(&mut tree.net, [0, 6]);
-        tree.net.stop(6);
-        tree.net.advance(1);
-        published(&mut tree.net, 0..6);
-        tree.net.restart_with(0, if is_backup { backup } else { Default::default() });
-        pass_empty_slot(&mut tree);
-        tree.net.restart(0);
-        tree.run(10);
-        assert_eq!(hear_proposer(&mut tree, 1, root), (false, false));
-    }
 }
 
 #[test]
@@ -393,28 +255,12 @@ fn a_follower_does_not_go_by_an_upstream_that_has_fallen_behind() {
 }
 
 #[test]
-fn an_upstream_cannot_forge_a_proposers_word() {
-    use swell_types::wire::lookup::Turn;
-    let mut tree = Tree::new(Net::new(4, 0, by_default));
-    let (node, proposer) = (tree.follow(&[3]), tree.net.config(0).key.public());
-    tree.net.cut(0);
-    let root = published(&mut tree.net, [0]);
-    pass_empty_slot(&mut tree);
-    let (liar, slots) = (tree.net.config(3), swell_types::wire::repair::Slots::only(1));
-    let signature = liar.key.sign(&Turn::signed_bytes(&liar.chain, slots));
-    let lie = Lookup::Passed { proposer, slot: 1, turn: Turn::Unused { slots, signature } };
-    tree.mail.push_back((node, Report::Message(PeerId(0), Box::new(lie.into()))));
-    assert_eq!(hear_proposer(&mut tree, node, root), (false, false));
-}
-
-#[test]
 fn a_follower_denies_nothing_before_its_upstream_has_noticed_a_cut() {
     for depth in 0..2 {
         let mut tree = Tree::new(Net::new(4, 0, by_default));
         let node = (0..=depth).fold(3, |upstream, _| tree.follow(&[upstream]));
         tree.net.nodes[3].delayed_mail = Some(Vec::new());
         let root = published(&mut tree.net, 0..3);
-        tree.input(node, Input::Check);
         assert!(tree.header(node, root) != Ok(None), "it is denied");
         tree.net.release(3);
         assert_eq!([root, unknown()].map(|it| tree.header(node, it)), [Ok(Some(1)), Ok(None)]);
@@ -429,7 +275,7 @@ fn a_follower_whose_chain_lags_denies_no_header_of_a_later_slot() {
     let root = published(&mut tree.net, 0..4);
     tree.net.nodes[3].followers.values_mut().for_each(Vec::clear);
     tree.net.pause(Duration::from_millis(1));
-    tree.input(node, Input::Check);
+    tree.input(node, Input::ReadLists);
     let Follower { custody, members, .. } = &tree.followers[0];
     assert_eq!(custody.header(tree.net.now, members, root), Err(Absence::CatchingUp));
     tree.run(5);
@@ -536,62 +382,4 @@ fn a_follower_accepts_a_longer_retentions_unnamed_header_once_all_upstreams_list
     tree.net.nodes[3].is_cut_off = false;
     tree.run(40);
     assert_eq!(tree.header(node, root), Ok(Some(1)));
-}
-
-#[test]
-fn a_host_that_returns_does_not_speak_for_the_slots_of_its_absence() {
-    let mut net = Net::new(4, 0, by_default);
-    net.run(2);
-    net.cut(0);
-    net.run(10);
-    (0..8).for_each(|_| net.advance(1));
-    net.nodes[0].is_cut_off = false;
-    net.run(10);
-    assert_eq!(words(&mut net, [1, 3]), [Some(true), Some(false)]);
-}
-
-/// What node 1 hears from the proposer, if it asks about all these slots at once.
-fn words<const N: usize>(net: &mut Net, slots: [Slot; N]) -> [Option<bool>; N] {
-    let key = net.config(0).key.public();
-    net.tick();
-    net.input(1, Input::Check);
-    slots.iter().for_each(|&slot| net.input(1, Input::AskProposer(slot, key)));
-    let (custody, members) = net.nodes[1].process.as_ref().unwrap();
-    slots.map(|slot| custody.has_heard_proposer(net.now, members, slot, key))
-}
-
-#[test]
-fn many_readers_at_once_have_the_proposers_word() {
-    let mut net = Net::new(4, 0, by_default);
-    for _ in 0..45 {
-        published(&mut net, 0..4);
-        net.advance(2);
-    }
-    let empty: [Slot; 40] = std::array::from_fn(|nth| 2 + 2 * nth as Slot);
-    assert_eq!(words(&mut net, empty), [Some(true); 40]);
-}
-
-#[test]
-fn a_proposer_gives_its_word_after_a_restart_has_undone_a_false_jump() {
-    let mut net = Net::new(4, 0, by_default);
-    (0..4).for_each(|node| net.tell(node, 100_000));
-    net.configure = |config| config.has_run = true;
-    (0..4).for_each(|node| net.stop(node));
-    (0..4).for_each(|node| net.start(node));
-    net.run(10);
-    net.advance(15);
-    assert_eq!(words(&mut net, [8]), [Some(true)]);
-}
-
-#[test]
-fn a_follower_does_not_wait_twice_for_an_upstream_that_ends_no_list() {
-    let mut tree = Tree::new(Net::new(4, 0, by_default));
-    tree.net.cut(3);
-    tree.net.wipe(3);
-    let (node, asked_at) = (tree.follow(&[1, 3]), tree.net.now);
-    tree.input(node, Input::Check);
-    let Follower { custody, members, .. } = &tree.followers[0];
-    assert!(
-        custody.dispute(asked_at, members, crate::Subject::Root(unknown()), asked_at).is_none()
-    );
 }
