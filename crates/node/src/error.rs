@@ -165,6 +165,7 @@ impl Error {
                     | Self::Refused(
                         PublishError::CatchingUp
                             | PublishError::Standby
+                            | PublishError::Hindered(_)
                             | PublishError::Backlogged { .. }
                     )
             )

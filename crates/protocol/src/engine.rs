@@ -11,7 +11,9 @@ use swell_codec::Root;
 use swell_types::wire::grants::GrantFile;
 use swell_types::wire::signing::Beacon;
 use swell_types::wire::{Packet, Run};
-use swell_types::{Answer, Epoch, Event, PeerId, PublicKey, Slot, Span, Time};
+use swell_types::{
+    Answer, Enrolment, Epoch, Event, GuardNews, PeerId, PublicKey, Slot, Span, Time,
+};
 
 use crate::{Swarm, custody, live, signing};
 
@@ -76,6 +78,8 @@ pub enum Input {
     Missed(Slot),
     /// What the disk says of [`Output::Grants`].
     Grants(signing::GrantNews),
+    /// What the shared guard or the operator says.
+    Guard(GuardNews),
     /// The process is about to end. The driver gives it no block after this.
     Stopping,
 }
@@ -112,6 +116,8 @@ pub enum Output {
     Missed(Slot),
     /// Sync this file, and then answer with [`Saved`](signing::GrantNews::Saved).
     Grants(Box<GrantFile>),
+    /// Store this in the shared guard unless that has one, and give it to later processes as [`GuardNews::Enrolled`].
+    Enrolled(Enrolment),
     /// Send a beacon to this peer, outside its link.
     Beacon(PeerId, Box<Beacon>),
     /// As [`custody::Output::Spare`].

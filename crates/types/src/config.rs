@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::wire::grants::Place;
-use crate::{Calendar, ChainId, LinkRates, PublicKey, SecretKey, Slot};
+use crate::{Calendar, ChainId, GuardMode, LinkRates, PublicKey, SecretKey, Slot};
 
 /// A block of slot `s` is kept and served until slot `s + RETAINED_SLOTS` has ended, at least.
 pub const RETAINED_SLOTS: u64 = 100;
@@ -45,6 +45,8 @@ pub struct Config {
     pub max_memory_bytes: Option<NonZeroU64>,
     /// The link rates that an earlier process last asked its driver to remember.
     pub remembered: Option<LinkRates>,
+    /// What must allow a signature.
+    pub guard_mode: GuardMode,
     /// The last slot that an earlier process may have signed for, by the signing guard.
     pub last_signed: Option<Slot>,
     /// The last slot that it is known to have signed for. A slot that was only reserved may have been signed by a twin.
@@ -96,6 +98,7 @@ impl Config {
             max_down: None,
             max_memory_bytes: None,
             remembered: None,
+            guard_mode: GuardMode::Peers,
             last_signed: None,
             last_recorded: None,
             unrecorded: Vec::new(),

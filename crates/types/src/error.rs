@@ -2,7 +2,7 @@
 
 use swell_codec::Root;
 
-use crate::Slot;
+use crate::{Hindrance, Slot};
 
 /// Why this node will not publish a block.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -56,6 +56,9 @@ pub enum PublishError {
         "another node is running with this key, so this one signs nothing; publish there, or stop that node"
     )]
     Standby,
+    /// The node has no right to sign at present, for a cause that a short wait is unlikely to end.
+    #[error("{0}")]
+    Hindered(Hindrance),
     /// The node is being drained, so it takes on nothing new.
     #[error(
         "this node is being drained, so it publishes nothing; run `swell drain --cancel` to end that"

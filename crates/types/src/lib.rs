@@ -16,6 +16,7 @@ mod event;
 // Behind a feature, this would make Cargo build every dependent crate a second time for the tests.
 #[doc(hidden)]
 pub mod fixture;
+mod guard;
 mod header;
 pub mod membership;
 pub mod network;
@@ -38,6 +39,7 @@ pub use counters::*;
 pub use disk::*;
 pub use error::*;
 pub use event::*;
+pub use guard::*;
 pub use header::*;
 pub use membership::{Calendar, MAX_EXPIRED_SETS, Membership};
 pub use network::*;

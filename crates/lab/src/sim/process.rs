@@ -207,6 +207,7 @@ impl Process {
             }
             Output::Witnessed(spans) => parts.disk.witness(spans),
             Output::Missed(slot) => parts.disk.note_missed(slot),
+            Output::Enrolled(_) => {}
             Output::Grants(file) => {
                 parts.disk.save_grants(file).into_iter().for_each(|input| self.tell(now, input));
             }

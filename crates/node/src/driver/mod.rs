@@ -301,6 +301,7 @@ impl Host for Driver {
                 self.store().note_grants(*file);
                 self.disk.write();
             }
+            Output::Enrolled(_) => {}
             Output::Beacon(peer, beacon) => self.transport.send_beacon(self.now, peer, *beacon),
             Output::Spare(to, message) => self.transport.send_spare(self.now, to, &message),
             Output::Supplied(root, outcome) => self.on_supplied(root, outcome),

@@ -61,7 +61,7 @@ impl From<Error> for Failure {
             Error::Refused(TooLarge { .. }) | Error::OverLimit { .. } => {
                 (StatusCode::PAYLOAD_TOO_LARGE, "too_large")
             }
-            Error::Refused(CatchingUp)
+            Error::Refused(CatchingUp | PublishError::Hindered(_))
             | Error::CatchingUp
             | Error::NotAhead(AheadError::LacksSet(_)) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "catching_up")

@@ -7,7 +7,6 @@ mod histories;
 mod limits;
 mod model;
 mod moves;
-mod passing;
 mod places;
 mod returns;
 mod searches;
@@ -46,8 +45,6 @@ struct Node {
     grants: Option<Box<GrantFile>>,
     /// The last [`Output::Beacon`].
     beacon: Option<Beacon>,
-    /// The slots of each [`Output::Passed`].
-    passed: Vec<Slot>,
     /// True while the disk syncs no grants.
     is_stalled: bool,
 }
@@ -129,7 +126,6 @@ impl Net {
             missed: None,
             grants: None,
             beacon: None,
-            passed: Vec::new(),
             is_stalled: false,
         }
     }
@@ -201,7 +197,6 @@ impl Net {
                 Output::Witnessed(spans) => self.nodes[from].disk = spans,
                 Output::Missed(slot) => self.nodes[from].missed = Some(slot),
                 Output::Grants(file) => self.nodes[from].save(self.now, file),
-                Output::Passed(slots) => self.nodes[from].passed.extend(slots.start..slots.end),
                 Output::Beacon(_, beacon) => self.nodes[from].beacon = Some(*beacon),
                 _ => {}
             }

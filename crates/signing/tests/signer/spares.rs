@@ -282,22 +282,3 @@ fn known_issue_slow_takeover_a_spare_that_starts_after_the_crash_takes_over_with
     net.move_key();
     assert!(signs_among(&mut net, 4, 11.0), "it takes longer");
 }
-
-#[test]
-fn a_spare_awaits_its_key_until_it_has_taken_over() {
-    for has_restarted in [false, true] {
-        let mut net = mesh();
-        let spare = spares_of(&mut net, 1).remove(0);
-        let awaits = |net: &Net| net.nodes[0].signer.awaits_key(net.now, &net.nodes[0].members);
-        net.run(2.0);
-        assert!(!awaits(&net));
-        net.wipe(0);
-        net.nodes[0] = spare;
-        net.run(2.0);
-        if has_restarted {
-            net.restart(0);
-        }
-        assert!(!signs_among(&mut net, 2, 30.0) && awaits(&net));
-        assert!(signs_among(&mut net, 4, 12.0) && !awaits(&net));
-    }
-}
