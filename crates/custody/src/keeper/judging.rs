@@ -78,8 +78,7 @@ impl Keeper {
             if self.judge(cx, &header) {
                 cx.command(Command::Header { header: Box::new(header), age: None });
                 let is_old = header.slot < self.repairing.first_attended_slot;
-                let is_awaited =
-                    self.repairing.round == Round::Listing || (is_old && !cx.is_follower());
+                let is_awaited = self.repairing.round == Round::Listing || is_old;
                 for peer in candidate.listers() {
                     self.jobs.on_listed(cx.now, header.commitment.root(), peer, is_awaited);
                 }

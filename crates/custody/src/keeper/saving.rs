@@ -499,7 +499,7 @@ impl Keeper {
             self.downtime.left_in = None;
         }
         let is_gone = self.ledger.get(root).is_some_and(|entry| entry.held().is_empty());
-        if (is_gone || !keys.is_empty()) && !cx.is_follower() {
+        if is_gone || !keys.is_empty() {
             self.jobs.on_lost(root);
         }
         self.await_partial_pin(cx, root);

@@ -208,7 +208,7 @@ impl Keeper {
         let is_partial = self.ledger.get(root).is_some_and(|entry| {
             entry.readable().len() < entry.k() && PINS.iter().any(|&key| entry.lease(key).is_some())
         });
-        if is_partial && !cx.is_follower() {
+        if is_partial {
             self.plan(cx, root);
             self.jobs.wait_for(root);
         }

@@ -308,9 +308,10 @@ impl Jobs {
             has_run_out |= *wasted < LONG_PATIENCE && *wasted + elapsed >= LONG_PATIENCE;
             *wasted += elapsed;
         }
+        // A follower asks no validator itself, so only its upstreams' searches can find a holder.
         let needs_relays = LazyCell::new(|| {
             let mut roster = cx.members.epochs().iter().flat_map(|it| it.roster().validators());
-            roster.any(|it| it.address.is_none() && it.key != cx.members.key())
+            cx.is_follower() || roster.any(|it| it.address.is_none() && it.key != cx.members.key())
         });
         let is_spent = |peer: &PeerId| self.wasted.get(peer).is_some_and(|&it| it >= LONG_PATIENCE);
         let is_hopeless = |job: &Job| match job.listers[..] {
