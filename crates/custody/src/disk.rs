@@ -45,6 +45,9 @@ pub struct Promise {
     pub time: Duration,
     /// True if a published block is kept for that time, however fast the slots go.
     pub is_timed: bool,
+    /// True if the claim was first saved in a format that stored no retention. Any retention may have been promised,
+    /// so the block is kept and served for the longest. Lists, repair and drains go by the other fields.
+    pub may_be_longer: bool,
 }
 
 impl Promise {
@@ -54,6 +57,7 @@ impl Promise {
             slots: self.slots.max(other.slots),
             time: self.time.max(other.time),
             is_timed: self.is_timed || other.is_timed,
+            may_be_longer: self.may_be_longer || other.may_be_longer,
         }
     }
 }

@@ -19,6 +19,7 @@ use swell_protocol::custody::Promise;
 use swell_protocol::wire::{Field, List, Malformed, Sink};
 
 use crate::disk::Disk;
+use crate::format5;
 use crate::frame::{Note, Seal};
 
 pub(crate) const NOTE: Note = Note { name: "ages", label: "ages.4", copies: 1 };
@@ -37,16 +38,14 @@ pub(crate) struct Stamp {
 }
 
 impl Stamp {
-    /// Its retention, or the `old` one if an earlier format has stored none.
-    pub fn promise_or(self, old: Promise) -> Promise {
-        if self.promise == Promise::default() { old } else { self.promise }
+    /// False if the claim is still in a segment of format 3 or 4, which stored no retention.
+    pub fn has_retention(self) -> bool {
+        self.promise.slots > 0
     }
 
-    /// Reads all but the retention, which format 4 lacks.
-    pub fn read_time(input: &mut Bytes) -> Result<Self, Malformed> {
-        let (run, nanos) = Field::read(input)?;
-        let (run, time) = (u64::from_le_bytes(run), Duration::from_nanos(nanos));
-        Ok(Self { run, time, promise: Promise::default() })
+    /// Its retention, or the `old` one if it has none.
+    pub fn promise_or(self, old: Promise) -> Promise {
+        if self.has_retention() { self.promise } else { self.promise.longer(old) }
     }
 }
 
@@ -54,13 +53,12 @@ impl Field for Stamp {
     fn write(&self, sink: &mut impl Sink) {
         sink.put(&self.run.to_le_bytes()).put(&(self.time.as_nanos() as u64));
         sink.put(&self.promise.slots).put(&(self.promise.time.as_millis() as u64));
-        sink.put(&self.promise.is_timed);
+        sink.put(&self.promise.is_timed).put(&self.promise.may_be_longer);
     }
 
     fn read(input: &mut Bytes) -> Result<Self, Malformed> {
-        let (stamp, (slots, ms)) = (Self::read_time(input)?, Field::read(input)?);
-        let (time, is_timed) = (Duration::from_millis(ms), Field::read(input)?);
-        Ok(Self { promise: Promise { slots, time, is_timed }, ..stamp })
+        let (stamp, may_be_longer) = (format5::stamp(input)?, Field::read(input)?);
+        Ok(Self { promise: Promise { may_be_longer, ..stamp.promise }, ..stamp })
     }
 }
 

@@ -36,18 +36,13 @@ use crate::options::Options;
 /// is also about how long data can outstay its retention.
 const SEGMENT_PERCENT: u32 = 8;
 /// A node that repairs its custody writes a hundred slots at once; they should not go as one.
-pub(crate) const SEGMENT_BYTES: u64 = 256 << 20;
-
-/// A save that is so many slots past a segment's first begins a new one. Formats 3 and 4 had the same rule.
-pub(crate) fn segment_slots(retained_slots: u64) -> u64 {
-    retained_slots / 100 * u64::from(SEGMENT_PERCENT)
-}
+const SEGMENT_BYTES: u64 = 256 << 20;
 
 pub(crate) struct Custody {
     disk: Arc<dyn Disk>,
     seal: Seal,
     owner: (ChainId, PublicKey),
-    pub options: Options,
+    options: Options,
     writer: Mutex<Writer>,
     index: Mutex<Index>,
     survey: Mutex<Survey>,
@@ -91,7 +86,8 @@ impl Tail {
         let is_near = match (self.first.slot.zip(next.slot), self.first.time.zip(next.time)) {
             // A slot that is two retentions earlier shows that a false clock has been put right.
             (Some((first, slot)), _) => {
-                slot.saturating_sub(first) < segment_slots(options.retained_slots)
+                slot.saturating_sub(first)
+                    < options.retained_slots / 100 * u64::from(SEGMENT_PERCENT)
                     && first.saturating_sub(slot) / 2 < options.retained_slots
             }
             (None, Some((first, time))) => {

@@ -1,7 +1,7 @@
 //! The format's version, and the names of files that several parts look for.
 
 /// The version of the format that `docs/storage.md` describes.
-pub const FORMAT_VERSION: u32 = 5;
+pub const FORMAT_VERSION: u32 = 6;
 
 /// The file that names the format and the owner.
 pub(crate) const IDENTITY: &str = "identity";

@@ -13,6 +13,7 @@ use crate::disk::Disk;
 use crate::format::{segment_name, segment_number};
 use crate::frame::{Seal, items};
 use crate::manifest::Manifest;
+use crate::retention::UNKNOWN;
 use crate::{rounds, slots};
 
 /// The format that is migrated.
@@ -61,8 +62,8 @@ pub(crate) fn manifest(
     } else {
         Claim::Fetched { header: None, slot: None }
     };
-    let claims = vec![(claim, Stamp { run: clock(segment, segment_bytes), ..Stamp::default() })];
-    Some(Manifest { claims, ..manifest })
+    let stamp = Stamp { run: clock(segment, segment_bytes), promise: UNKNOWN, ..Stamp::default() };
+    Some(Manifest { claims: vec![(claim, stamp)], ..manifest })
 }
 
 /// Format 3 had an age for each segment, so each gets a clock of its own.

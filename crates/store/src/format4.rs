@@ -1,8 +1,13 @@
 //! Reading the manifests of format 4. All else in a segment is as in the present format.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use swell_protocol::Claim;
 use swell_protocol::wire::{Field, Malformed};
+
+use crate::ages::Stamp;
+use crate::retention::UNKNOWN;
 
 /// The format that is read in place.
 pub(crate) const FORMAT_VERSION: u32 = 4;
@@ -25,4 +30,10 @@ pub(crate) fn claim(input: &mut Bytes) -> Result<Claim, Malformed> {
         }
         _ => Claim::read(input),
     }
+}
+
+/// Reads one stamp, which has no retention.
+pub(crate) fn stamp(input: &mut Bytes) -> Result<Stamp, Malformed> {
+    let (run, nanos) = Field::read(input)?;
+    Ok(Stamp { run: u64::from_le_bytes(run), time: Duration::from_nanos(nanos), promise: UNKNOWN })
 }

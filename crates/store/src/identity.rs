@@ -13,8 +13,8 @@ use crate::disk::{Disk, PAGE_BYTES};
 use crate::error::OpenError;
 use crate::format::FORMAT_VERSION;
 pub(crate) use crate::format::IDENTITY as NAME;
+use crate::format3;
 use crate::frame::Seal;
-use crate::{format3, format4};
 
 const COPIES: [u64; 2] = [0, PAGE_BYTES as u64];
 
@@ -46,9 +46,7 @@ pub(crate) fn check(
         let found = rest.try_get_u32_le().unwrap_or(0);
         oldest = oldest.min(found);
         match rest.as_chunks() {
-            _ if ![format3::FORMAT_VERSION, format4::FORMAT_VERSION, FORMAT_VERSION]
-                .contains(&found) =>
-            {
+            _ if !(format3::FORMAT_VERSION..=FORMAT_VERSION).contains(&found) => {
                 return Err(OpenError::Version { found });
             }
             ([theirs, _], []) if *theirs != chain.0 => return Err(OpenError::OtherChain),

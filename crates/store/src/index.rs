@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use swell_codec::{Chunk, Root};
 use swell_protocol::custody::{DiskNews, Promise};
-use swell_protocol::{ClaimKey, IndexSet, Slot};
+use swell_protocol::{ClaimKey, IndexSet};
 
 use self::entry::StoredClaim;
 pub(crate) use self::entry::{Entry, Origin, Part};
@@ -19,7 +19,6 @@ use crate::ages::Ages;
 use crate::batch::Reading;
 use crate::disk::File;
 use crate::manifest::Manifest;
-use crate::retention::layout::Extent;
 use crate::usage::Usage;
 
 #[derive(Default)]
@@ -43,10 +42,6 @@ pub(crate) struct Index {
     /// True once a claim with no retention has been found, and the [retention](crate::retention) of such claims.
     pub has_old_claims: bool,
     pub old_promise: Promise,
-    /// True while that retention has no mark in the directory.
-    pub is_mark_due: bool,
-    /// The slots of the segments that have only such claims, by number.
-    pub old_extents: BTreeMap<u64, Extent>,
 }
 
 impl Index {
@@ -81,7 +76,7 @@ impl Index {
             segment.claims_from = Some(segment.claims_from.unwrap_or(u64::MAX).min(claims_from));
         }
         segment.runs.extend(claims.iter().map(|(_, stamp)| stamp.run));
-        self.has_old_claims |= claims.iter().any(|(_, stamp)| stamp.promise == Promise::default());
+        self.has_old_claims |= claims.iter().any(|(_, stamp)| !stamp.has_retention());
         match origin {
             Origin::Saved => segment.file_bytes = Some(segment.bytes),
             _ => _ = self.found.insert(root),
@@ -114,21 +109,6 @@ impl Index {
     pub fn promise(&self, root: Root, key: ClaimKey) -> Promise {
         let stored = self.get(root).and_then(|entry| entry.claims.get(&key));
         stored.map(|stored| stored.stamp.promise_or(self.old_promise)).unwrap_or_default()
-    }
-
-    /// The first and the last slot of the published blocks.
-    pub fn published_slots(&self) -> Option<(Slot, Slot)> {
-        let keys = self.kept().flat_map(|entry| entry.claims.keys());
-        let slots = keys.filter_map(|key| match key {
-            ClaimKey::Published(slot, _) => Some(*slot),
-            _ => None,
-        });
-        slots.map(|slot| (slot, slot)).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
-    }
-
-    /// Has every root reported again.
-    pub fn report_again(&mut self) {
-        self.found.extend(self.entries.keys());
     }
 
     /// Must follow any change to which of a root's chunks are sound.

@@ -29,6 +29,7 @@ mod error;
 mod format;
 mod format3;
 mod format4;
+mod format5;
 mod frame;
 mod gate;
 mod guard;

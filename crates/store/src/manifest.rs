@@ -7,7 +7,7 @@ use swell_protocol::{Claim, IndexSet};
 
 use crate::ages::Stamp;
 use crate::format::FORMAT_VERSION;
-use crate::format4;
+use crate::{format4, format5};
 
 /// More claims than a root can have: 20,000 slots are retained at most.
 pub(crate) const MAX_CLAIMS: usize = 1 << 17;
@@ -19,7 +19,7 @@ pub(crate) struct Manifest {
     pub start: u64,
     /// The segment was synced up to this offset when the batch was written.
     pub synced_bytes: u64,
-    /// No segment before this one had a claim on the root. Earlier formats did not say, so theirs is zero.
+    /// No segment before this one had a claim on the root. Formats 3 and 4 did not say, so theirs is zero.
     pub claims_from: u64,
     pub commitment: Commitment,
     pub chunks: IndexSet,
@@ -53,7 +53,8 @@ impl Field for Manifest {
         type Read<T> = fn(&mut Bytes) -> Result<T, Malformed>;
         let (claims_from, claim, stamp): (_, Read<_>, Read<_>) = match format.into() {
             FORMAT_VERSION => (Field::read(input)?, Claim::read, Stamp::read),
-            format4::FORMAT_VERSION => (0, format4::claim, Stamp::read_time),
+            format5::FORMAT_VERSION => (Field::read(input)?, Claim::read, format5::stamp),
+            format4::FORMAT_VERSION => (0, format4::claim, format4::stamp),
             _ => return Err(Malformed),
         };
         let (commitment, (chunks, count)): (_, (_, u32)) = Field::read(input)?;

@@ -1,10 +1,9 @@
-//! The retention of the claims of earlier formats, which stored none.
+//! The retention of the claims of formats 3 and 4, which stored none.
 //!
-//! They count as saved under the retention of the process that migrates them, unless their [`layout`] shows a longer
-//! one. A mark keeps that for later processes, whose settings may differ. Its name is all of it, so it cannot be torn
-//! or unread.
-
-pub(crate) mod layout;
+//! Nothing on the disk shows what they were promised, so they are [kept](Promise::may_be_longer) as long as any
+//! retention can be. They are *owed* for the retention of the process that migrates them, since that process signs
+//! receipts for them. A mark keeps that retention for later processes, whose settings may differ. Its name is all
+//! of it, so it cannot be torn or unread.
 
 use std::io;
 use std::time::Duration;
@@ -15,11 +14,15 @@ use crate::disk::Disk;
 
 const SUFFIX: &str = ".retention";
 
+/// The retention of a claim that was stored with none.
+pub(crate) const UNKNOWN: Promise =
+    Promise { slots: 0, time: Duration::ZERO, is_timed: false, may_be_longer: true };
+
 fn parse(name: &str) -> Option<Promise> {
     let (slots, rest) = name.strip_suffix(SUFFIX)?.split_once('-')?;
     let (ms, is_timed) = rest.split_once('-')?;
     let time = Duration::from_millis(ms.parse().ok()?);
-    Some(Promise { slots: slots.parse().ok()?, time, is_timed: is_timed.parse().ok()? })
+    Some(Promise { slots: slots.parse().ok()?, time, is_timed: is_timed.parse().ok()?, ..UNKNOWN })
 }
 
 /// The shortest retention that covers the marks among these names.
@@ -28,7 +31,8 @@ pub(crate) fn of_marks(names: &[String]) -> Promise {
 }
 
 /// Makes a mark, durably.
-pub(crate) fn write(disk: &dyn Disk, Promise { slots, time, is_timed }: Promise) -> io::Result<()> {
+pub(crate) fn write(disk: &dyn Disk, promise: Promise) -> io::Result<()> {
+    let Promise { slots, time, is_timed, .. } = promise;
     disk.create(&format!("{slots}-{}-{is_timed}{SUFFIX}", time.as_millis()))?;
     disk.sync_names()
 }

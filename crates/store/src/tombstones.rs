@@ -38,11 +38,6 @@ impl Tombstones {
         Ok(entries.into_iter().map(|(_, root)| root).collect())
     }
 
-    /// True if the file is known to have a root.
-    pub fn has_any(&self) -> bool {
-        self.serial > Some(0)
-    }
-
     /// True if the ring may have lost a root.
     pub fn is_full(&self) -> bool {
         self.serial > Some(ENTRIES as u64)

@@ -138,13 +138,14 @@ impl Keeper {
             members.expiry_slot(view.least.unwrap_or(Slot::MAX).min(members.slot())),
         );
         let is_expired = |lease: &Lease| {
-            lease.claim.signed().is_some() && lease.owed_slot() < Some(first_listed)
+            lease.claim.signed().is_some() && lease.kept_slot() < Some(first_listed)
         };
-        if !entry.is_owed(now, &self.ledger.retention) {
+        let retention = &self.ledger.retention;
+        if !entry.is_owed(now, retention) && !entry.latest().any(|it| it.may_be_owed(retention)) {
             return Some(nothing);
         } else if members.follows_clock()
             && entry.latest().all(is_expired)
-            && !self.ledger.retention.has_leapt(now, members.slot_duration())
+            && !retention.has_leapt(now, members.slot_duration())
         {
             // The clock may have been wrong since the start, which only a block of this process rules out.
             let is_new = entry.saves() > 0;

@@ -1,6 +1,7 @@
 //! Saves what is owed, reads it back for the live path, and signs receipts for what is synced.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use swell_codec::{Chunk, Commitment, Pieces, Root, Verdict};
 use swell_types::seam::Command;
@@ -11,12 +12,12 @@ use swell_types::{
 };
 
 use super::Keeper;
-use crate::DiskJob;
 use crate::buffer::{Buffer, Owner, Source};
 use crate::cx::Cx;
 use crate::drain::Nonce;
 use crate::ledger::{Blocks, Entry};
 use crate::writes::{Supply, Write, Writes};
+use crate::{DiskJob, Promise};
 
 /// No save begins while those under way hold this many times the largest block. A block in memory takes
 /// twice its length, so two of the largest can be queued. As much again may wait in the buffer.
@@ -477,6 +478,24 @@ impl Keeper {
                 cx.command(Command::Header { header: Box::new(header), age: Some(age) });
             }
         }
+    }
+
+    pub(super) fn on_promised(
+        &mut self,
+        cx: &mut Cx,
+        root: Root,
+        claims: Vec<(ClaimKey, Promise, Duration)>,
+    ) {
+        // Pins of an earlier format stay for very long, and would leave new ones no room. The old disk bounds them.
+        let is_old = |key| claims.iter().any(|it| it.0 == key && it.1.may_be_longer);
+        if is_old(ClaimKey::Pinned) {
+            self.supplied.remove(&root);
+        }
+        if is_old(ClaimKey::Adopted) {
+            self.on_trust.remove(root);
+        }
+        self.ledger.on_promised(cx.now, root, claims);
+        self.review(cx, root);
     }
 
     pub(super) fn on_lost(

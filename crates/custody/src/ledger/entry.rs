@@ -37,6 +37,8 @@ pub struct Lease {
     pub floor: Slot,
     /// By so many slots the retention under which it was saved exceeds the present one.
     pub(super) extra_slots: u64,
+    /// By so many slots an [unknown retention](crate::Promise::may_be_longer) may exceed the present one.
+    pub(super) possible_extra_slots: u64,
     /// True if the present retention promises a running time, or one did under which the claim was saved.
     pub(super) is_timed: bool,
     /// True if the claim was promised under [a longer retention](super::promises).
@@ -70,6 +72,7 @@ impl Lease {
         Self {
             floor: claim.least_slot(),
             extra_slots: retention.extra_slots(left),
+            possible_extra_slots: 0,
             is_timed: left.is_timed || !retention.promised().is_zero(),
             is_prolonged,
             claim,
@@ -89,6 +92,7 @@ impl Lease {
         self.floor = self.floor.max(replaced.floor);
         self.claim.raise_to(self.floor);
         self.extra_slots = self.extra_slots.max(replaced.extra_slots);
+        self.possible_extra_slots = self.possible_extra_slots.max(replaced.possible_extra_slots);
         self.is_timed |= replaced.is_timed;
         self.is_announced |= replaced.is_announced;
         self.is_header_only &= replaced.is_header_only;
@@ -141,6 +145,19 @@ impl Lease {
     /// The slot from which the present retention reaches as far as the claim was promised.
     pub fn owed_slot(&self) -> Option<Slot> {
         self.claim.slot().map(|slot| slot.saturating_add(self.extra_slots))
+    }
+
+    /// The slot from which the present retention reaches as far as the claim is kept.
+    pub fn kept_slot(&self) -> Option<Slot> {
+        let extra_slots = self.extra_slots.max(self.possible_extra_slots);
+        self.claim.slot().map(|slot| slot.saturating_add(extra_slots))
+    }
+
+    /// True while an unknown retention may still promise the claim.
+    pub fn may_be_owed(&self, retention: &Retention) -> bool {
+        self.possible_extra_slots > 0
+            && !self.is_far
+            && self.kept_slot() >= Some(retention.oldest_owed())
     }
 
     /// What is left of the promise, with its retention.

@@ -48,6 +48,8 @@ pub struct Ledger {
     lists: Lists,
     /// Each value of [`Lease::extra_slots`] that a claim has had.
     extra_slots: BTreeSet<u64>,
+    /// The value of [`Lease::possible_extra_slots`], once a claim has had one.
+    possible_extra_slots: u64,
     /// The lists have what was owed at this time.
     swept_at: Time,
 }
@@ -81,6 +83,7 @@ impl Ledger {
             by_time,
             lists,
             extra_slots: BTreeSet::new(),
+            possible_extra_slots: 0,
             swept_at,
         }
     }
@@ -147,10 +150,8 @@ impl Ledger {
     pub fn is_hidden(&self, entry: &Entry) -> bool {
         let oldest = self.retention.oldest();
         let has_expired = |lease: &Lease| {
-            lease
-                .claim
-                .signed()
-                .is_some_and(|it| it.slot.saturating_add(lease.extra_slots) < oldest)
+            lease.claim.signed().is_some()
+                && lease.kept_slot() < Some(oldest)
                 && !(lease.is_prolonged && self.swept_at < lease.owed_until)
         };
         self.retention.promised().is_zero() && entry.latest().all(has_expired)
@@ -184,6 +185,7 @@ impl Ledger {
             }
         }
         self.extra_slots.extend(Some(lease.extra_slots).filter(|&extra| extra > 0));
+        self.possible_extra_slots = self.possible_extra_slots.max(lease.possible_extra_slots);
         let (claim, is_far, is_prolonged) = (lease.claim.clone(), lease.is_far, lease.is_prolonged);
         let entry = self.entries.entry(root).or_insert_with(|| {
             Entry::new(commitment, self.tombstones.get(root).and_then(|it| it.is_valid))
@@ -237,7 +239,8 @@ impl Ledger {
         let before = edges(&self.retention);
         self.retention.on_slot(now, slot, supported);
         for (old, new) in before.into_iter().zip(edges(&self.retention)) {
-            for extra in self.extra_slots.clone().into_iter().chain([0]) {
+            let possible = Some(self.possible_extra_slots).filter(|&extra| extra > 0);
+            for extra in self.extra_slots.clone().into_iter().chain([0]).chain(possible) {
                 let [old, new] = [old, new].map(|edge| edge.saturating_sub(extra));
                 self.look_at_slots(old.min(new)..old.max(new));
             }
@@ -389,7 +392,7 @@ impl Ledger {
         } else {
             lease.kept_until
         };
-        if slot.saturating_add(lease.extra_slots) < self.retention.oldest() {
+        if lease.kept_slot()? < self.retention.oldest() {
             return Some(until.max(self.retention.stands_at(slot)));
         }
         // A pin that took its slot from a clock that was ahead does not wait for that slot.

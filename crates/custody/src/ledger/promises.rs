@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use swell_codec::Root;
-use swell_types::{ClaimKey, Slot, Term, Time};
+use swell_types::{ClaimKey, Config, Slot, Term, Time};
 
 use super::{Ledger, Retention};
 use crate::Promise;
@@ -121,6 +121,7 @@ impl Ledger {
             slots: calendar.span(calendar.kept()),
             time: self.retention.kept(),
             is_timed: !self.retention.promised().is_zero(),
+            may_be_longer: false,
         }
     }
 
@@ -131,18 +132,23 @@ impl Ledger {
         root: Root,
         claims: Vec<(ClaimKey, Promise, Duration)>,
     ) {
-        let own = self.promise();
+        let (own, calendar) = (self.promise(), self.retention.calendar());
         for (key, promise, age) in claims.into_iter().filter(|it| own.longer(it.1) != own) {
-            let extra_slots = promise.slots.saturating_sub(own.slots);
             let Some(entry) = self.get(root) else { return };
             let Some(mut lease) = entry.lease(key).cloned() else { continue };
-            lease.extra_slots = extra_slots;
-            lease.is_timed |= promise.is_timed;
-            lease.kept_until = now + promise.time.saturating_sub(age);
-            lease.is_prolonged = true;
-            if promise.is_timed {
-                let time = promise.time.saturating_sub(self.retention.margin());
-                lease.owed_until = now + time.saturating_sub(age);
+            if promise.may_be_longer {
+                let heights = Config::RETENTIONS.end().saturating_sub(calendar.retained());
+                lease.possible_extra_slots = calendar.span(heights);
+            }
+            if own.longer(Promise { may_be_longer: false, ..promise }) != own {
+                lease.extra_slots = promise.slots.saturating_sub(own.slots);
+                lease.is_timed |= promise.is_timed;
+                lease.kept_until = now + promise.time.saturating_sub(age);
+                lease.is_prolonged = true;
+                if promise.is_timed {
+                    let time = promise.time.saturating_sub(self.retention.margin());
+                    lease.owed_until = now + time.saturating_sub(age);
+                }
             }
             self.insert(entry.commitment, lease);
         }

@@ -1,4 +1,4 @@
-//! Directories of earlier formats. Earlier commits wrote those in `format-3` and `format-4`, which must never be made anew.
+//! Directories of earlier formats. Earlier commits wrote those in `format-3` to `format-5`, which must never be made anew.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use swell_codec::Root;
 use swell_lab::disk::{FaultyDisk, MemoryDisk, Unsynced};
-use swell_protocol::{Claim, Header, IndexSet, LinkRates, SecretKey, Slot};
-use swell_store::{Disk, GuardError};
+use swell_protocol::custody::{DiskJob, DiskNews, Input, Promise};
+use swell_protocol::{Claim, ClaimKey, Header, IndexSet, LinkRates, SecretKey, Slot};
+use swell_store::{Disk, FORMAT_VERSION, GuardError};
 
 use crate::failures::{Call, Failing};
 use crate::rig::Held;
@@ -26,6 +27,13 @@ fn directory(path: &str) -> MemoryDisk {
         file.write_at(0, &std::fs::read(entry.path()).unwrap()).unwrap();
     }
     disk
+}
+
+/// The format that the first copy of the identity gives.
+fn format_of(disk: &dyn Disk) -> u32 {
+    let mut format = [0; 4];
+    disk.open("identity").unwrap().read_at(8, &mut format).unwrap();
+    u32::from_le_bytes(format)
 }
 
 #[test]
@@ -137,9 +145,11 @@ fn a_directory_migrates_whole_and_needs_no_room_for_a_copy() {
         for obsolete in ["aside", "refilled", ".next"] {
             assert_eq!(files(&disk, obsolete), [""; 0]);
         }
-        let mut format = [0; 4];
-        disk.open("identity").unwrap().read_at(8, &mut format).unwrap();
-        assert_eq!(u32::from_le_bytes(format), 5, "an earlier release would take it for its own");
+        assert_eq!(
+            format_of(&disk),
+            FORMAT_VERSION,
+            "an earlier release would take it for its own"
+        );
     }
     let store = open(&written_by("02005d91"));
     assert!(store.heard().spans.contains(&[anothers(1, 2); 2]));
@@ -231,10 +241,60 @@ fn a_directory_of_format_4_opens_whole_also_after_a_power_cut() {
     }
 }
 
+/// The directories that need only a new identity. Real processes published the first block of each in slot 300, and
+/// were supplied with the second. The last is the first, after a release of format 5 with a retention of 5,000 slots
+/// had migrated it, and had been supplied with the second and the third block in slot 301.
+const IN_PLACE: [&str; 3] =
+    ["format-4/2e02cc78", "format-5/9ef0a9f2", "format-5/9ef0a9f2-from-2e02cc78"];
+
+#[test]
+fn a_directory_of_format_5_opens_whole_after_power_cuts_at_any_steps() {
+    for (path, supplied, reached) in [(IN_PLACE[1], 2..3, 300), (IN_PLACE[2], 2..4, 301)] {
+        for changes in 0.. {
+            let mut is_finished = true;
+            let tears = (0..12).map(|seed| Unsynced::Torn(1_000 * seed + changes));
+            for (later, unsynced) in (0..).zip(tears.chain([Unsynced::Lost, Unsynced::Kept])) {
+                let below = directory(path);
+                let has_power = [changes, later].map(|changes| {
+                    let disk = FaultyDisk::new(Arc::new(below.clone()), unsynced);
+                    disk.cut_power_after(changes);
+                    let store = open(&disk);
+                    store.set_promise(retention(100));
+                    _ = store.supply(302, &block(4).encoded);
+                    disk.has_power()
+                });
+                is_finished &= has_power[0];
+                let (store, published) = (open(&below), Block::of(300, block(1).encoded));
+                assert!(store.held(published.root()).has_header(&published.header));
+                for block in supplied.clone().chain([1]).map(block) {
+                    assert!(block.load(&store).chunks.starts_with(&block.pieces(0..32).chunks));
+                }
+                for root in supplied.clone().map(|byte| block(byte).root()) {
+                    assert_eq!(store.held(root).claims[&ClaimKey::Pinned].0.slot(), Some(reached));
+                    assert!(store.heard().pins.iter().any(|it| it.1.commitment.root() == root));
+                }
+                assert_eq!((store.health(), store.heard().reached), (Ok(()), reached));
+                assert_eq!(
+                    (store.epochs().list().unwrap().len(), store.told()),
+                    (1, Some(reached))
+                );
+                assert!(store.guard().record(300, block(2).root()).is_err());
+                assert_eq!(format_of(&below), FORMAT_VERSION);
+            }
+            if is_finished {
+                assert!(changes > 4, "the migration made only {changes} changes");
+                break;
+            }
+        }
+    }
+}
+
 #[test]
 fn nothing_is_saved_until_the_new_identity_is_synced() {
-    for calls in [&[Call::Write], &[Call::Sync]] {
-        let disk = Failing::over(&directory("format-4/2e02cc78"));
+    for (path, calls) in
+        IN_PLACE.into_iter().flat_map(|it| [(it, &[Call::Write]), (it, &[Call::Sync])])
+    {
+        let disk = Failing::over(&directory(path));
         let before = files(&disk, "");
         disk.fail(calls, "identity", 0..usize::MAX);
         let store = open(&disk);
@@ -247,16 +307,16 @@ fn nothing_is_saved_until_the_new_identity_is_synced() {
         store.retry();
         assert_eq!((store.health(), store.supply(301, &block(3).encoded)), (Ok(()), Ok(())));
         store.reserve(301).unwrap();
-        let mut format = [0; 4];
-        disk.open("identity").unwrap().read_at(8, &mut format).unwrap();
-        assert_eq!(u32::from_le_bytes(format), 5);
+        assert_eq!(format_of(&disk), FORMAT_VERSION);
     }
 }
 
 #[test]
 fn nothing_is_saved_while_an_old_directorys_identity_is_unread_or_cannot_be_replaced() {
-    for fault in ["unread", "damaged", "missing"] {
-        let below = directory("format-4/2e02cc78");
+    for (path, fault) in
+        IN_PLACE.into_iter().flat_map(|path| ["unread", "damaged", "missing"].map(|it| (path, it)))
+    {
+        let below = directory(path);
         match fault {
             "damaged" => below.open("identity").unwrap().write_at(0, &[0; 8192]).unwrap(),
             "missing" => below.remove("identity").unwrap(),
@@ -275,168 +335,130 @@ fn nothing_is_saved_while_an_old_directorys_identity_is_unread_or_cannot_be_repl
         disk.recover();
         store.retry();
         assert_eq!((store.health(), store.supply(301, &block(3).encoded)), (Ok(()), Ok(())));
-        let mut format = [0; 4];
-        disk.open("identity").unwrap().read_at(8, &mut format).unwrap();
-        assert_eq!(u32::from_le_bytes(format), 5, "{fault}");
+        assert_eq!(format_of(&disk), FORMAT_VERSION, "{fault}");
     }
 }
 
-/// The retentions of a directory's claims, in slots, after starts with these. The last start renews a supply.
-fn retentions_after(disk: MemoryDisk, starts: &[u64]) -> Vec<u64> {
-    use swell_protocol::custody::{DiskNews, Input, Promise};
-    for (nth, &slots) in starts.iter().enumerate() {
-        let store = open(&disk);
-        store.set_promise(Promise {
-            slots,
-            time: Duration::from_secs(slots),
-            is_timed: slots > 100,
-        });
+fn retention(slots: u64) -> Promise {
+    Promise { slots, time: Duration::from_secs(slots), is_timed: slots > 100, may_be_longer: false }
+}
+
+fn or_longer(slots: u64) -> Promise {
+    Promise { may_be_longer: true, ..retention(slots) }
+}
+
+/// Starts with each of these retentions in turn. The last start renews a supply.
+fn start_with(disk: &MemoryDisk, retentions: &[u64]) {
+    for (nth, &slots) in retentions.iter().enumerate() {
+        let store = open(disk);
+        store.set_promise(retention(slots));
         store.write();
-        if nth + 1 == starts.len() {
+        if nth + 1 == retentions.len() {
             store.supply(301, &block(2).encoded).unwrap();
         }
     }
-    let store =
-        swell_store::Store::open(Arc::new(disk), &chain(), &crate::key(), Default::default());
-    let mut retentions = Vec::new();
-    for news in store.unwrap().take_news() {
-        if let swell_protocol::Input::Custody(Input::Disk(DiskNews::Promised(_, claims))) = news {
-            for (_, Promise { slots, time, is_timed }, _) in claims {
-                assert_eq!((time.as_secs(), is_timed), (slots, slots > 100));
-                retentions.push(slots);
-            }
-        }
-    }
-    retentions
+}
+
+fn news_at_start(disk: &MemoryDisk) -> impl Iterator<Item = DiskNews> {
+    let disk = Arc::new(disk.clone());
+    let store = swell_store::Store::open(disk, &chain(), &crate::key(), Default::default());
+    store.unwrap().take_news().into_iter().filter_map(|input| match input {
+        swell_protocol::Input::Custody(Input::Disk(news)) => Some(news),
+        _ => None,
+    })
+}
+
+/// The retention of each claim, by root.
+fn retentions(disk: &MemoryDisk) -> BTreeMap<Root, Vec<Promise>> {
+    let of_root = |news| match news {
+        DiskNews::Promised(root, claims) => Some((root, claims.iter().map(|it| it.1).collect())),
+        _ => None,
+    };
+    news_at_start(disk).filter_map(of_root).collect()
+}
+
+fn assert_all_have(disk: &MemoryDisk, expected: Promise) {
+    let found = Vec::from_iter(retentions(disk).into_values().flatten());
+    assert!(found.len() >= 2 && found.iter().all(|&it| it == expected), "{found:?}");
 }
 
 #[test]
 fn old_claims_keep_the_retention_under_which_they_were_migrated() {
-    for disk in [written_by("02005d91"), directory("format-4/2e02cc78")] {
-        let retentions = retentions_after(disk, &[5000, 100]);
-        assert!(retentions.len() >= 2 && retentions.iter().all(|&slots| slots == 5000));
+    for disk in [written_by("02005d91"), directory(IN_PLACE[0])] {
+        start_with(&disk, &[5000, 100]);
+        assert_all_have(&disk, or_longer(5000));
     }
 }
 
-/// What the first start with a retention of `own` makes of claims with none, which were saved under `earlier` in these
-/// slots: their retention, also after a restart, and the slot before which all have expired.
-fn after_upgrade(earlier: u64, processes: &[Vec<Slot>], own: u64) -> (u64, Slot) {
-    after_overruns(earlier, &Vec::from_iter(processes.iter().map(|it| (earlier, it.clone()))), own)
+/// These directories have so few blocks that they would be the same under any retention.
+#[test]
+fn old_claims_outlast_a_retention_that_the_first_start_lowers() {
+    for disk in [written_by("1192605"), written_by("02005d91"), directory(IN_PLACE[0])] {
+        start_with(&disk, &[100]);
+        assert_all_have(&disk, or_longer(100));
+    }
 }
 
-/// Each process fills its segments as under a retention of its own.
-fn after_overruns(earlier: u64, processes: &[(u64, Vec<Slot>)], own: u64) -> (u64, Slot) {
-    use swell_protocol::custody::{DiskNews, Input, Promise};
-    let options = |retained_slots| swell_store::Options { retained_slots, ..Default::default() };
-    let (disk, mut outcomes) = (MemoryDisk::default(), Vec::new());
-    for (width, slots) in processes {
-        let store = Store::open(Arc::new(disk.clone()), &chain(), &crate::key(), options(*width));
-        let store = store.unwrap();
-        for &slot in slots {
-            let block = Block::new(slot, 100);
-            store.save(&block.header, block.pieces(0..1)).unwrap();
-            store.prune(slot.saturating_sub(earlier + 4));
-        }
+#[test]
+fn only_the_claims_of_formats_3_and_4_may_have_had_a_longer_retention() {
+    for (path, are_old) in [(IN_PLACE[1], [false; 3]), (IN_PLACE[2], [true, true, false])] {
+        let disk = directory(path);
+        let store = open(&disk);
+        store.set_promise(retention(100));
+        store.supply(302, &block(3).encoded).unwrap();
+        drop(store);
+        let found = retentions(&disk);
+        let found = [1, 2, 3].map(|byte| found[&block(byte).root()][0]);
+        assert_eq!(found.map(|it| it.may_be_longer), are_old, "{path}");
+        assert_eq!(found[..2].iter().map(|it| it.slots).min(), Some(5004), "{path}");
     }
-    // Earlier formats did not note their deletions.
-    _ = disk.remove("slots");
-    for _ in 0..2 {
-        let disk = Arc::new(disk.clone());
-        let store = swell_store::Store::open(disk, &chain(), &crate::key(), options(own)).unwrap();
-        store.set_promise(Promise { slots: own, time: Duration::from_secs(own), is_timed: false });
-        let (mut slots, mut deleted_before) = (u64::MAX, 0);
-        for news in store.take_news() {
-            match news {
-                swell_protocol::Input::Custody(Input::Disk(DiskNews::Promised(_, claims))) => {
-                    slots = claims.iter().map(|it| it.1.slots).fold(slots, u64::min);
-                }
-                swell_protocol::Input::Custody(Input::Disk(DiskNews::DeletedBefore(slot))) => {
-                    deleted_before = slot;
-                }
-                _ => {}
+}
+
+#[test]
+fn an_old_claim_that_is_copied_out_of_its_segment_stays_old() {
+    let disk = written_by("02005d91");
+    let before = files(&disk, ".custody");
+    let store = open(&disk);
+    store.set_promise(retention(100));
+    for byte in [1, 2, 4] {
+        let root = block(byte).root();
+        store.perform(DiskJob::Delete(root, store.held(root).claims.into_keys().collect()));
+    }
+    let dated = Claim::Fetched { header: None, slot: Some(9) };
+    store.claim(block(3).header.commitment, dated, block(3).pieces(0..0).into()).unwrap();
+    (0..4).for_each(|_| store.pass(1));
+    drop(store);
+    assert!(before.iter().all(|name| disk.open(name).is_err()), "nothing was compacted");
+    assert_eq!(retentions(&disk), [(block(3).root(), vec![or_longer(100)])].into());
+}
+
+/// A slot that had expired under a shorter retention is *missing* under a raised one, which is true of this node.
+/// To call it expired could be wrong, since a directory does not show why it lacks a slot.
+#[test]
+fn a_migration_takes_no_slot_for_deleted_and_owes_no_more_than_its_own_retention() {
+    let restarted = Vec::from_iter((0..30).map(|nth| Vec::from_iter(1 + 10 * nth..11 + 10 * nth)));
+    let histories = [
+        (100, vec![Vec::from_iter((1..1000).step_by(90))], 1000),
+        (100, vec![Vec::from_iter(1..=180)], 1000),
+        (200, vec![Vec::from_iter(190..205)], 100),
+        (20_000, vec![Vec::from_iter(20..50)], 100),
+        (1000, restarted, 1000),
+    ];
+    for (earlier, processes, own) in histories {
+        let disk = MemoryDisk::default();
+        for slots in processes {
+            let options = swell_store::Options { retained_slots: earlier, ..Default::default() };
+            let store = Store::open(Arc::new(disk.clone()), &chain(), &crate::key(), options);
+            let store = store.unwrap();
+            for block in slots.into_iter().map(|slot| Block::new(slot, 100)) {
+                store.save(&block.header, block.pieces(0..1)).unwrap();
+                store.prune(block.header.slot.saturating_sub(earlier + 4));
             }
         }
-        store.run(swell_store::Queue::Write);
-        outcomes.push((slots.max(own), deleted_before));
+        // Earlier formats did not note their deletions.
+        _ = disk.remove("slots");
+        start_with(&disk, &[own]);
+        assert!(retentions(&disk).into_values().flatten().all(|it| it.slots == own));
+        assert!(!news_at_start(&disk).any(|it| matches!(it, DiskNews::DeletedBefore(_))));
     }
-    assert_eq!(outcomes[0], outcomes[1]);
-    outcomes[0]
-}
-
-#[test]
-fn old_claims_keep_a_longer_retention_that_their_segments_show() {
-    assert_eq!(after_upgrade(1000, &[Vec::from_iter(1..50)], 100), (20_000, 0));
-    assert_eq!(after_upgrade(200, &[Vec::from_iter(190..230)], 100), (299, 0));
-    let restarted = [1..88, 89..300].map(Vec::from_iter);
-    assert_eq!(after_upgrade(1000, &restarted, 100), (1099, 0));
-    assert_eq!(after_upgrade(250, &[Vec::from_iter(1..300)], 100), (299, 0));
-    assert_eq!(after_upgrade(1000, &[Vec::from_iter((1..1200).step_by(5))], 900), (1099, 0));
-}
-
-#[test]
-fn slots_that_had_expired_under_a_shorter_retention_stay_expired() {
-    let (slots, deleted_before) = after_upgrade(100, &[Vec::from_iter(1..=180)], 1000);
-    assert!(slots == 1000 && (72..=80).contains(&deleted_before), "{deleted_before}");
-}
-
-#[test]
-fn a_segment_that_was_overrun_shows_no_longer_retention() {
-    for [before, overrun, after] in
-        [[1..20, 20..50, 50..52], [1..5, 5..40, 40..60], [1..30, 30..200, 200..202]]
-    {
-        let processes = [(100, before), (20_000, overrun), (100, after)];
-        let processes = processes.map(|(width, slots)| (width, Vec::from_iter(slots)));
-        assert_eq!(after_overruns(100, &processes, 100), (100, 0));
-    }
-}
-
-#[test]
-fn frequent_restarts_expire_no_slot_that_the_directory_still_has() {
-    for (first, last) in [(1, 400), (700, 1100), (1, 1400)] {
-        let slots = Vec::from_iter(first..last);
-        let processes = Vec::from_iter(slots.chunks(16).map(<[Slot]>::to_vec));
-        let (slots, deleted_before) = after_upgrade(1000, &processes, 1000);
-        assert!(slots == 1000 && deleted_before <= last.saturating_sub(1000), "{deleted_before}");
-    }
-}
-
-#[test]
-fn gaps_restarts_and_repairs_show_no_other_retention() {
-    let histories = [
-        vec![Vec::from_iter(1..500)],
-        vec![Vec::from_iter((1..2000).step_by(30))],
-        vec![Vec::from_iter(1..60), Vec::from_iter([140].into_iter().chain(60..160))],
-        vec![Vec::from_iter([1].into_iter().chain(640..700))],
-        Vec::from_iter((0..30).map(|nth| Vec::from_iter(1 + 10 * nth..11 + 10 * nth))),
-    ];
-    for (nth, processes) in histories.iter().enumerate() {
-        for retention in [100, 150, 400] {
-            let (slots, deleted_before) = after_upgrade(retention, processes, retention);
-            assert_eq!((slots, deleted_before), (retention, 0), "history {nth}");
-        }
-    }
-}
-
-/// The directory has so few blocks that it would be the same under a retention of 5,000 slots.
-#[test]
-#[should_panic(expected = "nothing shows the earlier retention")]
-fn known_issue_upgrade_retention_old_claims_outlast_one_that_the_first_start_lowers() {
-    let retentions = retentions_after(directory("format-4/2e02cc78"), &[100]);
-    assert!(retentions.iter().all(|&slots| slots >= 5000), "nothing shows the earlier retention");
-}
-
-/// A chain with so few blocks has a segment for each under either retention, and its deleted ones leave no slot.
-#[test]
-#[should_panic(expected = "nothing shows the earlier retention")]
-fn known_issue_upgrade_retention_slots_stay_expired_under_one_that_the_first_start_raises() {
-    let (_, deleted_before) = after_upgrade(100, &[Vec::from_iter((1..1000).step_by(90))], 1000);
-    assert!(deleted_before > 800, "nothing shows the earlier retention");
-}
-
-/// One wide segment shows that the retention was longer, and not by how much.
-#[test]
-#[should_panic(expected = "it takes the longest")]
-fn known_issue_upgrade_retention_a_young_disk_keeps_old_claims_no_longer_than_its_peers() {
-    let (slots, _) = after_upgrade(200, &[Vec::from_iter(190..205)], 100);
-    assert!(slots < 300, "it takes the longest");
 }

@@ -266,8 +266,12 @@ fn a_compaction_that_does_not_fit_does_not_cost_each_later_save_a_segment() {
 fn a_claim_keeps_its_retention_though_it_is_saved_again_under_a_shorter_one() {
     use swell_protocol::custody::{DiskNews, Input, Promise};
     let (disk, block) = (MemoryDisk::default(), Block::new(1, 3_000));
-    let promise =
-        |slots| Promise { slots, time: Duration::from_secs(slots), is_timed: slots > 100 };
+    let promise = |slots| Promise {
+        slots,
+        time: Duration::from_secs(slots),
+        is_timed: slots > 100,
+        may_be_longer: false,
+    };
     for slots in [5000, 100] {
         let store = open(&disk);
         store.set_promise(promise(slots));

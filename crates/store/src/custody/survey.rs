@@ -14,7 +14,6 @@ use crate::format3;
 use crate::index::{Origin, Part, State};
 use crate::manifest::Manifest;
 use crate::mutex::locked;
-use crate::retention::layout::Extent;
 
 /// So much of the newest custody is checked at the start, so that the node neither signs for damage
 /// nor waits for a reader to find it. That is seven blocks of 16 MB, in well under a second.
@@ -103,9 +102,6 @@ impl Custody {
         let marks = batches.iter().map(|(_, manifest)| manifest.synced_bytes);
         segment.synced_bytes = marks.fold(segment.synced_bytes, u64::max);
         batches.sort_by_key(|(batch, _)| Reverse(batch.end()));
-        let manifests = Vec::from_iter(batches.iter().rev().map(|(_, manifest)| manifest));
-        let extent = Extent::of(&manifests, segment.bytes, self.options.retained_slots);
-        self.index().old_extents.extend(extent.map(|extent| (number, extent)));
         for (batch, manifest) in batches {
             let may_be_torn = manifest.start >= segment.synced_bytes;
             let mut part = Part::new(number, batch, Origin::Found);

@@ -104,12 +104,16 @@ impl Entry {
 
     /// Lists a claim, and drops those that the latest of its key makes needless. If it `is_informed`, the protocol
     /// knew them all when it saved this one. Says whether the key had a claim.
-    pub fn add_claim(&mut self, new: StoredClaim, is_informed: bool) -> bool {
+    pub fn add_claim(&mut self, mut new: StoredClaim, is_informed: bool) -> bool {
         let key = new.claim.key();
         let Some(latest) = self.claims.get_mut(&key) else {
             self.claims.insert(key, Box::new(new));
             return false;
         };
+        // Format 5 saved old claims again, such as pins that got their slots, and did not note that they were old.
+        let may_be_longer = latest.stamp.promise.may_be_longer || new.stamp.promise.may_be_longer;
+        latest.stamp.promise.may_be_longer = may_be_longer;
+        new.stamp.promise.may_be_longer = may_be_longer;
         let order = |it: &StoredClaim| (it.origin == Origin::Saved, it.segment, it.offset);
         let is_later = new.origin == Origin::Saved || order(latest) < order(&new);
         self.uncovered.push(if is_later { std::mem::replace(latest, new) } else { new });

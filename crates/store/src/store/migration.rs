@@ -1,14 +1,13 @@
-//! Taking over a directory of format 3. One of format 4 needs only a new identity, and a mark of its retention.
+//! Taking over a directory of format 3. A later one needs only a new identity, and in format 4 a mark of its retention.
 //!
-//! No segment is copied or changed, and the old ones expire like any others. The sets and the signing guard
+//! No segment is copied or changed, and the old ones expire by [their own rule](retention). The sets and the signing guard
 //! stay as they are. The small files are converted one by one, and each is deleted or overwritten only after
 //! what must be kept of it is synced. Every start does what is left, so a power cut only repeats a step.
 
 use std::io;
 use std::time::Duration;
 
-use swell_protocol::Config;
-use swell_protocol::custody::{DiskNews, Promise};
+use swell_protocol::custody::Promise;
 
 use super::Store;
 use crate::ages::{self, Clock};
@@ -16,7 +15,7 @@ use crate::disk::{Disk, remove_if_there};
 use crate::format3::{ASIDE, OBSOLETE_NAMES, OBSOLETE_SUFFIXES, checksum, clock, read_words};
 use crate::index::Index;
 use crate::mutex::locked;
-use crate::retention::{self, layout};
+use crate::retention;
 
 impl Store {
     /// Converts the small files that are still in format 3. What fails is left for the next start.
@@ -29,52 +28,14 @@ impl Store {
         }
     }
 
-    /// Settles the retention of the claims that have none, unless an earlier process has done so. If the layout of their
-    /// segments proves a longer one, they get the longest that it allows. If it proves a shorter one, the slots that
-    /// have been deleted stay expired.
-    pub(crate) fn settle_old_retention(&self, own: Promise) {
-        if self.custody.index().old_promise != Promise::default()
-            || !self.custody.index().has_old_claims
-        {
-            return;
-        }
-        let (has_deleted, told) = (locked(&self.tombstones).has_any(), self.told());
-        let (options, mut index) = (self.custody.options, self.custody.index());
-        let extents = Vec::from_iter(std::mem::take(&mut index.old_extents).into_values());
-        let held = index.published_slots().filter(|_| has_deleted);
-        let held = held.map(|(first, last)| (first, last.max(told.unwrap_or(0))));
-        let count = held.map(|(first, reached)| reached - first);
-        let (least, most) = layout::retention(&extents, options.retained_slots, count).into_inner();
-        (index.old_promise, index.is_mark_due) = (own, true);
-        if least > options.retained_slots {
-            let most = most.min(Config::RETENTIONS.end().saturating_mul(options.rounds));
-            let slots = own.slots + most.saturating_sub(options.retained_slots);
-            let time = own.time.mul_f64(slots as f64 / own.slots as f64);
-            tracing::info!(slots, "the directory had a longer retention, which its blocks keep");
-            index.old_promise = Promise { slots, time, ..own };
-            index.report_again();
-        } else if most < options.retained_slots
-            && let Some((first, reached)) = held
-        {
-            drop(index);
-            let mut hints = locked(&self.hints);
-            let slot = first.min(reached.saturating_sub(least)).max(hints.slots.deleted_before);
-            hints.slots.deleted_before = slot;
-            drop(hints);
-            self.announce(DiskNews::DeletedBefore(slot));
-        }
-    }
-
-    /// Keeps that retention for later processes. A segment that is read late may have the first such claims.
+    /// Gives the claims that have no retention this process's, unless an earlier process has given them its own.
+    /// A segment that is read late may have the first such claims.
     pub(crate) fn mark_retention(&self) -> io::Result<()> {
         let own = locked(&self.ages).promise();
-        if own != Promise::default() {
-            self.settle_old_retention(own);
-        }
-        let Index { old_promise, is_mark_due, .. } = *self.custody.index();
-        if is_mark_due {
-            retention::write(&*self.disk, old_promise)?;
-            self.custody.index().is_mark_due = false;
+        let Index { has_old_claims, old_promise, .. } = *self.custody.index();
+        if has_old_claims && old_promise == Promise::default() && own != Promise::default() {
+            retention::write(&*self.disk, own)?;
+            self.custody.index().old_promise = own;
         }
         Ok(())
     }

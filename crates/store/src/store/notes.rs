@@ -36,10 +36,9 @@ impl Store {
         self.witness.set(spans);
     }
 
-    /// Takes the retention to keep with each claim that is saved from now on. That can bring news of older claims.
+    /// Takes the retention to keep with each claim that is saved from now on.
     pub fn set_promise(&self, promise: swell_protocol::custody::Promise) {
         locked(&self.ages).set_promise(promise);
-        self.settle_old_retention(promise);
     }
 
     /// Takes the link's rates, for the next process.

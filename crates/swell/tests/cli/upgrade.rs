@@ -1,4 +1,4 @@
-//! The coordinated restart from a release with disk format 3, on real processes and under load.
+//! The coordinated restart from a release with an earlier disk format, on real processes and under load.
 
 use std::path::PathBuf;
 use std::process::Command;
@@ -175,5 +175,7 @@ fn directories_of_an_earlier_release_open_whole_after_one_coordinated_restart() 
     running.into_iter().for_each(stop);
 
     let downgrade = site.chain.0.command_of(&old, "run @0").output().unwrap();
-    assert!(String::from_utf8_lossy(&downgrade.stderr).contains("has format 5"));
+    let refusal = format!("has format {}", swell_store::FORMAT_VERSION);
+    assert!(!downgrade.status.success());
+    assert!(String::from_utf8_lossy(&downgrade.stderr).contains(&refusal));
 }

@@ -13,6 +13,7 @@ mod rig;
 mod sets;
 mod standbys;
 mod terms;
+mod upgrades;
 
 use std::sync::Arc;
 

@@ -264,7 +264,8 @@ fn a_claim_lasts_for_the_retention_under_which_it_was_saved() {
     let roots = [supplied(&mut net, [0]), published(&mut net, [0])];
     net.run(5);
     net.restart(0);
-    let promise = crate::Promise { slots: 500, time: Duration::from_secs(600), is_timed: false };
+    let promise =
+        crate::Promise { slots: 500, time: Duration::from_secs(600), ..Default::default() };
     for root in roots {
         let keys = net.nodes[0].disk.roots[&root].1.keys();
         let claims = keys.map(|&key| (key, promise, Duration::ZERO)).collect();
