@@ -23,7 +23,7 @@ def trial(has_trigger):
     flags = ["--told-slots", "--slot-ms", 1000, "--schedule", 0]
     with ThreadPoolExecutor(40) as pool, Cluster(6, *flags) as net:
         *founders, fifth, sixth = net.roster.read_text().split("[[epoch.validators]]")
-        net.roster.write_text("[[epoch.validators]]".join(founders))
+        net.roster.write_text("[[epoch.validators]]".join(founders) + "# end of epoch\n")
         added = []
         for name, entry in ("fifth.toml", fifth), ("sixth.toml", sixth):
             (net.folder / name).write_text(entry)

@@ -28,7 +28,7 @@ def trial(trigger):
         old = open(net.roster).read()
         epoch = old[old.index("[[epoch]]") : old.rindex("[[epoch.validators]]")]
         epoch = epoch.replace("first_slot = 0", "first_slot = 5").replace("[4]", "[0]")
-        open(net.roster, "w").write(f"{old}\n{epoch}")
+        open(net.roster, "w").write(f"{old}\n{epoch}# end of epoch\n")
         if trigger:
             restart_one_by_one(1)
         else:

@@ -1,18 +1,22 @@
 //! Comments that show whether a roster was cut short within an epoch.
 //!
-//! TOML has no end, so half a list of validators is a list too. Each epoch that takes over from another is
-//! therefore written between two comments. Other readers of TOML ignore them, the lines between them may be
-//! edited, and an epoch that is written by hand needs none.
+//! TOML has no end, so half a list of validators is a list too. Each epoch is therefore written with a comment
+//! before its validators' keys, and another at its end. Other readers of TOML ignore them, the lines between them may
+//! be edited, and an epoch that is written by hand needs none.
 
 const TABLE: &str = "\n[[epoch]]\n";
+const ENTRY: &str = "[[epoch.validators]]\n";
 const OPENING: &str = "# This epoch is whole only if the line \"# end of epoch\" follows it.";
 const CLOSING: &str = "# end of epoch";
 
-/// Puts the comments around every epoch but the first.
+/// Puts the comments into every epoch.
 pub fn add(roster: &str) -> String {
     let mark = |(at, part): (usize, &str)| match at {
-        // The settings, and the first epoch.
-        0 | 1 => part.to_owned(),
+        // The settings.
+        0 => part.to_owned(),
+        // The comment belongs to the list, so a script may keep what precedes that and write a list of its own.
+        // A cut before the comment leaves no validator, and is refused for that.
+        1 => part.replacen(ENTRY, &format!("{ENTRY}{OPENING}\n"), 1) + CLOSING + "\n",
         _ => format!("{OPENING}\n{part}{CLOSING}\n"),
     };
     Vec::from_iter(roster.split(TABLE).enumerate().map(mark)).join(TABLE)

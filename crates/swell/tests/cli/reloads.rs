@@ -116,7 +116,8 @@ fn a_start_keeps_the_disks_first_epoch_if_the_rosters_is_cut_short() {
     let network = Network::init(3, "--told-slots");
     drop(network.start(0..3));
     let path = network.path("net/roster.toml");
-    let whole = fs::read_to_string(&path).unwrap();
+    // It has no end marks, as if it had been typed.
+    let whole = toml::to_string(&RosterFile::load(&path).unwrap()).unwrap();
     let (second, _) = whole.match_indices("[[epoch.validators]]").nth(1).unwrap();
     fs::write(&path, &whole[..second]).unwrap();
     let running = Running::spawn(&mut network.command("run @0"));
@@ -141,14 +142,26 @@ fn a_reload_takes_every_future_epoch() {
 }
 
 #[test]
-#[should_panic(expected = "it is taken")]
-fn known_issue_cut_roster_a_first_epoch_that_is_cut_short_is_refused_on_an_empty_disk() {
+fn a_first_epoch_that_is_cut_short_is_refused_on_an_empty_disk() {
     let network = Network::init(3, "--told-slots");
     let path = network.path("net/roster.toml");
-    let whole = fs::read_to_string(&path).unwrap();
-    let (second, _) = whole.match_indices("[[epoch.validators]]").nth(1).unwrap();
-    fs::write(&path, &whole[..second]).unwrap();
-    assert!(RosterFile::load(&path).is_err(), "it is taken");
+    let (roster, whole) = (RosterFile::load(&path).unwrap(), fs::read_to_string(&path).unwrap());
+    let (first_key, end) = (whole.find("\nkey = ").unwrap(), whole.trim_end().len());
+    for cut in 0..end {
+        fs::write(&path, &whole[..cut]).unwrap();
+        let refusal = RosterFile::load(&path).expect_err("it is taken").problem;
+        assert!(cut < first_key || refusal.contains("cut short"), "{refusal}");
+    }
+    let start = network.output("run @0");
+    assert!(String::from_utf8(start.stderr).unwrap().contains("roster.toml: it is cut short"));
+
+    // As it was written before it had the comments, and with a list that a script has written.
+    let (unmarked, list) = (toml::to_string(&roster).unwrap(), "[[epoch.validators]]");
+    let (head, entries) = (whole.find(list).unwrap(), unmarked.find(list).unwrap());
+    for text in [whole[..head].to_owned() + &unmarked[entries..], unmarked] {
+        fs::write(&path, text).unwrap();
+        assert_eq!(RosterFile::load(&path).unwrap(), roster);
+    }
 }
 
 /// Four nodes take an epoch, and the old roster is put back. Some of them also have its file deleted.
