@@ -16,6 +16,12 @@ func (c *Client) AdvanceSlot(ctx context.Context, slot uint64) error {
 	return c.send(ctx, post(nil, "/v1/slots/%d", slot))
 }
 
+// AdvanceSlotIn is [Client.AdvanceSlot] by a chain whose validator set in that slot begins at firstSlot.
+// A node that lacks that set signs nothing, and is not ready, until it is given it.
+func (c *Client) AdvanceSlotIn(ctx context.Context, slot, firstSlot uint64) error {
+	return c.send(ctx, post(nil, "/v1/slots/%d?epoch=%d", slot, firstSlot))
+}
+
 // SetValidators gives the next validator set. The node signs nothing after the last slot of its newest.
 func (c *Client) SetValidators(ctx context.Context, set ValidatorSet) error {
 	return c.sendJSON(ctx, "/v1/epochs", set)

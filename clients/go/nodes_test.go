@@ -203,6 +203,8 @@ func TestEveryCallOfTheAPI(t *testing.T) {
 	n.expect(answer.StatusCode == http.StatusUnauthorized, "other hosts get metrics with no token")
 
 	n.expect(must(reader.Drain(ctx)).Draining && must(reader.DrainStatus(ctx)).Draining && !must(reader.CancelDrain(ctx)).Draining, "the drain")
+	check(reader.AdvanceSlotIn(ctx, 50, 50))
+	n.expect(bytes.Contains(must(reader.Status(ctx)).JSON, []byte("set of slot 50 is in force")), "a set that the node lacks")
 	check(errors.Join(reader.SetValidators(ctx, set), reader.AdvanceSlot(ctx, 50)))
 	status := must(reader.Status(ctx))
 	n.expect(status.Epoch == 50 && *status.NextTurn == 52 && status.Blocks[0].Root == root, string(status.JSON))

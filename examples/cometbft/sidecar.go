@@ -106,7 +106,7 @@ func (s *sidecar) begin(ctx context.Context, slot uint64) error {
 			s.givenEpoch = epoch
 		}
 	}
-	return errors.Join(failure, s.node.AdvanceSlot(ctx, slot))
+	return errors.Join(failure, s.node.AdvanceSlotIn(ctx, slot, slot-slot%slotsPerEpoch))
 }
 
 // forgetGiven has the next begin give every set again.

@@ -37,6 +37,12 @@ pub trait Application: Clone + Send + Sync + 'static {
         async { Ok(()) }
     }
 
+    /// The first slot of the validator set that is in force in a slot. With it, a node that has missed that set signs
+    /// nothing by an older one.
+    fn first_slot_of_set(&self, _slot: Slot) -> Option<Slot> {
+        None
+    }
+
     /// Another leader has made a proposal, whose block may be yet to arrive.
     fn on_proposal(&self, _place: Place) -> impl Future<Output = Result<(), Error>> + Send {
         async { Ok(()) }
@@ -69,7 +75,10 @@ impl<A: Application, S: Scheme> Adapter<A, S> {
 
     async fn begin(&self, slot: Slot) -> Result<(), Error> {
         self.application.prepare(slot).await?;
-        Ok(self.node.advance_slot(slot).await?)
+        match self.application.first_slot_of_set(slot) {
+            Some(first_slot) => Ok(self.node.advance_slot_in(slot, first_slot).await?),
+            None => Ok(self.node.advance_slot(slot).await?),
+        }
     }
 
     async fn publish(self, place: Place) -> Result<Digest, Error> {

@@ -64,9 +64,14 @@ class Swell:
         """Closes the connections that are idle."""
         self._transport.close()
 
-    def advance_slot(self, slot: int) -> None:
-        """Begins a slot. Slots may be skipped, and going back is ignored."""
-        self._call("POST", f"/v1/slots/{slot}")
+    def advance_slot(self, slot: int, *, epoch: int | None = None) -> None:
+        """Begins a slot. Slots may be skipped, and going back is ignored.
+
+        `epoch` is the first slot of the validator set in force. A node that lacks that set signs
+        nothing, and is not ready, until it is given it.
+        """
+        query = "" if epoch is None else f"?epoch={epoch}"
+        self._call("POST", f"/v1/slots/{slot}{query}")
 
     def set_validators(self, validators: ValidatorSet) -> None:
         """Gives the next validator set."""

@@ -129,6 +129,9 @@ class Nodes(unittest.TestCase):
         draining = [self.typed("DrainStatus", drain)["draining"] for drain in drains]
         self.assertEqual(draining, [True, True, False])
         validators = [{"key": key, "stake": 1} for key in self.keys[:3]]
+        self.assert_refused("bad_request", lambda: reader.advance_slot(5, epoch=6))
+        reader.advance_slot(5, epoch=5)
+        self.assertIn("set of slot 5 is in force", json.dumps(reader.status()))
         reader.set_validators({"first_slot": 5, "seed": "07" * 32, "validators": validators})
         reader.advance_slot(5)
         status = self.typed("Status", reader.status())

@@ -348,6 +348,16 @@ pub enum BadEpoch {
         /// The earlier set's last slot.
         last_slot: Slot,
     },
+    /// It is said to be in force before it begins.
+    #[error(
+        "a set that begins at slot {first_slot} is not in force in slot {slot}; name that slot's set"
+    )]
+    NotBegun {
+        /// The set's first slot.
+        first_slot: Slot,
+        /// The slot that was to begin.
+        slot: Slot,
+    },
     /// Some part of it is beyond what a node takes.
     #[error(
         "the set is too large; give a first slot below 2^63, and at most {MAX_VALIDATORS} \

@@ -58,6 +58,13 @@ pub enum Input {
     /// The chain names a slot's proposer, where there is no schedule. It may come before the slot
     /// or after it. It is ignored unless [`Swarm::may_name_proposer`] agrees.
     Proposer(Slot, PublicKey),
+    /// The chain says which validator set is in force. A node that lacks it acts as it does after a last slot.
+    SetInForce {
+        /// The slot that has begun, or is about to.
+        slot: Slot,
+        /// Where its set begins.
+        first_slot: Slot,
+    },
     /// The validator set will change. It must come from [`Epoch::next`] of the newest epoch, and
     /// should be given a few slots ahead, so that its links are up in time.
     Epoch(Arc<Epoch>),

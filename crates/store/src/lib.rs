@@ -10,6 +10,7 @@
 //! | `pins` | the records of other validators' pins | synced within about a second |
 //! | `ages` | for how long each claim has been kept | never more than the truth |
 //! | `tombstones`, `slots`, `rates` | deleted roots, the chain's slot, the link's rates | written again after a failure, but for the rates |
+//! | `proposers` | the proposers that the chain has named last | none: it is a hint |
 //!
 //! A driver [submits](Store::submit) the protocol's jobs, [runs](Store::run) their queues, and
 //! [takes](Store::take_news) the answers. Any method may be called from any thread, and reads never wait
@@ -39,6 +40,7 @@ mod manifest;
 mod mutex;
 mod options;
 mod pins;
+mod proposers;
 mod rates;
 mod retention;
 mod rounds;

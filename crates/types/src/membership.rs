@@ -5,6 +5,7 @@
 //! must not see them change, such as a block in flight, keeps its own reference to an [`Epoch`].
 
 mod calendar;
+mod missed;
 mod proposers;
 mod trust;
 
@@ -16,6 +17,7 @@ use std::time::Duration;
 use swell_codec::Layout;
 
 pub use self::calendar::Calendar;
+use self::missed::MissedSets;
 use self::proposers::Names;
 use crate::seam::Standing;
 use crate::{Config, Content, Epoch, IndexSet, Lanes, PeerId, PublicKey};
@@ -59,6 +61,7 @@ pub struct Membership {
     epochs: Vec<Arc<Epoch>>,
     /// The proposers of the epochs that have no schedule.
     told: Names,
+    missed: MissedSets,
     slot: Slot,
     /// The slots that began last, from the current one back.
     recent: VecDeque<Slot>,
@@ -92,6 +95,7 @@ impl Membership {
             me: epoch.find(&key),
             epochs: vec![epoch],
             told: Names::default(),
+            missed: MissedSets::default(),
             slot,
             recent: [slot].into(),
             outrun: None,
@@ -142,6 +146,7 @@ impl Membership {
         let floor = self.first_with_room();
         self.held_from = self.outrun.map_or(oldest, |outrun| outrun.min(oldest)).max(floor);
         self.epochs.drain(..self.position(self.held_from).unwrap_or(0));
+        self.missed.prune(self.epochs[0].first_slot());
     }
 
     /// There is no room for the epochs before this slot, whether or not their blocks are still owed.
@@ -277,12 +282,12 @@ impl Membership {
 
     /// True if this node has a validator set for `slot`. Without one it signs, certifies and expires nothing there.
     pub fn has_set(&self, slot: Slot) -> bool {
-        self.epoch_of(slot).is_some_and(|epoch| !epoch.ends_before(slot))
+        self.epoch_of(slot).is_some_and(|epoch| self.covers(epoch, slot))
     }
 
     /// The slot by which blocks expire during `slot`: that one, or its set's last if there is no later set.
     pub fn expiry_slot(&self, slot: Slot) -> Slot {
-        slot.min(self.epoch_of(slot).and_then(|epoch| epoch.last_slot()).unwrap_or(slot))
+        slot.min(self.epoch_of(slot).and_then(|epoch| self.end_of_set(epoch)).unwrap_or(slot))
     }
 
     /// The epoch of the current slot, or the first one if none has begun.

@@ -31,6 +31,10 @@ impl swell_simplex::Application for Application {
         Ok(self.epochs.give_sets_around(slot).await?)
     }
 
+    fn first_slot_of_set(&self, slot: Slot) -> Option<Slot> {
+        Some(crate::epochs::first_slot_of_set(slot))
+    }
+
     async fn build(&self, place: Place) -> Result<Bytes, Error> {
         let due = *self.proposed_at.borrow() + self.block_time;
         tokio::time::sleep_until(due).await;

@@ -18,6 +18,11 @@ pub fn set_of(validators: &ValidatorSet, epoch: u64) -> ValidatorSet {
     ValidatorSet { first_slot, ..validators.clone() }.ending_with(first_slot + VIEWS_PER_EPOCH - 1)
 }
 
+/// Where the set of a view's epoch begins.
+pub fn first_slot_of_set(view: Slot) -> Slot {
+    view - view % VIEWS_PER_EPOCH
+}
+
 #[derive(Clone)]
 pub struct Epochs {
     node: Node,

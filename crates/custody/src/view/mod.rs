@@ -120,7 +120,7 @@ impl View {
         self.is_supported
             && !self.is_outvoted()
             && !self.is_behind(members)
-            && !members.current_epoch().ends_before(members.slot())
+            && !members.has_set_ended(members.slot())
     }
 
     /// True if validators with over a third of the stake, or all connected upstreams, are beyond the live slots.

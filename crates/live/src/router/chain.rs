@@ -42,6 +42,18 @@ impl Live {
         true
     }
 
+    /// Takes the chain's word on the validator set in force. Returns false if that changes nothing.
+    pub fn name_set(&mut self, now: Time, slot: Slot, first_slot: Slot) -> bool {
+        self.cx.now = now;
+        if !self.peers.members.name_set(slot, first_slot) {
+            return false;
+        }
+        self.catalog.reschedule(0, &self.peers.members);
+        self.prune_blobs();
+        self.on_schedule_changed();
+        true
+    }
+
     /// Adds a validator set. Returns false if one begins at the same slot.
     pub fn add_epoch(&mut self, now: Time, epoch: Arc<Epoch>) -> bool {
         self.cx.now = now;

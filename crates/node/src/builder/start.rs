@@ -63,7 +63,7 @@ impl Builder {
         if config.upstreams.is_empty() && is_outdated(&restored, &config) {
             restored.push(Input::Custody(custody::Input::Outdated));
         }
-        let held = signed_slots(&restored);
+        let (held, recalled_proposers) = (signed_slots(&restored), store.recalled_proposers());
         let known = timetable.as_ref().map(Timetable::slot).or(self.slot);
         let slot = known.unwrap_or_else(|| guess_slot(calendar, given_slot, store.told(), &held));
         config.earliest_slot = timetable.is_none().then_some(given_slot);
@@ -120,6 +120,7 @@ impl Builder {
             first_slot: timetable.is_some().then_some(slot),
             timetable,
             chain_slot: given_slot,
+            recalled_proposers,
             failed_drain_marks: 0,
             now,
             next_chores: now.real,

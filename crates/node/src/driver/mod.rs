@@ -26,7 +26,7 @@ use swell_protocol::custody::{self, DiskJob, DiskNews, SupplyError};
 use swell_protocol::explain::Origin;
 use swell_protocol::wire::Packet;
 use swell_protocol::{
-    BlockId, Engine, Event, Input, Output, PeerId, PublishError, Slot, Time, live,
+    BlockId, Engine, Event, Input, Output, PeerId, PublicKey, PublishError, Slot, Time, live,
 };
 use swell_store::OpenError;
 
@@ -76,6 +76,8 @@ pub struct Driver {
     pub chain_slot: Slot,
     /// The first slot of this process that the clock or the chain gave, and that was no guess.
     pub first_slot: Option<Slot>,
+    /// The proposers that the chain had named to the last process, until a slot begins.
+    pub recalled_proposers: Vec<(Slot, PublicKey)>,
     /// How often the disk has refused the drain mark.
     pub failed_drain_marks: u64,
     /// In real time.

@@ -46,7 +46,11 @@ impl Driver {
     }
 
     /// Takes the chain's word. Its first in this process ends the guess, even if it names the same slot or an earlier one.
-    pub fn advance_slot(&mut self, slot: Slot) {
+    /// It may say where the `set` in force begins.
+    pub fn advance_slot(&mut self, slot: Slot, set: Option<Slot>) {
+        if let Some(first_slot) = set.filter(|_| slot >= self.chain_slot) {
+            self.handle(Input::SetInForce { slot, first_slot });
+        }
         if slot > self.chain_slot || (slot == self.chain_slot && self.first_slot.is_none()) {
             self.chain_slot = slot;
             self.first_slot.get_or_insert(slot);
@@ -64,12 +68,22 @@ impl Driver {
             return Err(Error::Unreadable);
         }
         judged?;
+        if is_noted {
+            self.store().note_proposer(slot, key);
+            self.disk.write();
+        }
         self.handle(Input::Proposer(slot, key));
         Ok(())
     }
 
     pub(super) fn begin_slot(&mut self, slot: Slot) {
         self.handle(Input::Slot(slot));
+        // The chain names this slot's proposers again, and later ones. So a restart can still correct those.
+        for (earlier, key) in std::mem::take(&mut self.recalled_proposers) {
+            if earlier < slot {
+                self.set_proposer(earlier, key).ok();
+            }
+        }
         self.disk.inspect();
     }
 

@@ -439,8 +439,8 @@ impl Sets {
         later.map_or(Ok(()), |(&first_slot, _)| set.check_successor(first_slot))
     }
 
-    /// Whether `slot` may have another set than the one in use, during `now`.
-    fn lacks(&self, book: &AddressBook, slot: Slot, now: Slot) -> bool {
+    /// Whether the sequence may have another set for `slot` than the one in use, during `now`.
+    fn is_out_of_use(&self, book: &AddressBook, slot: Slot, now: Slot) -> bool {
         let has_expired = slot < self.terms.calendar.oldest(now);
         let is_lacking = |first_slot| match self.sequence[&first_slot] {
             State::Sound if has_expired => false,
@@ -448,7 +448,6 @@ impl Sets {
         };
         let is_deleted = |in_use| self.deleted(in_use, slot).is_some();
         self.unlisted.is_some()
-            || self.ended_before(book, slot).is_some()
             || self.begun_by(slot).is_some_and(is_lacking)
             || (self.terms.follower.is_none() && self.begun_by(slot).is_some_and(is_deleted))
     }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use swell_codec::Root;
-use swell_protocol::{PublicKey, PublishError, Slot, custody};
-use swell_store::Store;
+use swell_protocol::{ChainId, Epoch, PublicKey, PublishError, Slot, custody};
+use swell_store::{Kept, Store};
 use tokio::time::{Instant, sleep};
 
 use super::Node;
@@ -15,7 +15,7 @@ use crate::driver::Driver;
 use crate::driver::sets::{self, Source};
 use crate::error::Error;
 use crate::followers::check_followers;
-use crate::validators::{MAX_SLOT, Turns, ValidatorSet};
+use crate::validators::{BadEpoch, MAX_SLOT, Turns, ValidatorSet};
 
 /// How long peers may take to name their sets after a start, and how often a call looks.
 const PEERS_WORD: (Duration, Duration) = (Duration::from_secs(5), Duration::from_millis(20));
@@ -117,6 +117,23 @@ impl Node {
 
     /// Begins `slot`, on a node with no genesis time. Slots may be skipped; going back is ignored.
     pub async fn advance_slot(&self, slot: Slot) -> Result<(), Error> {
+        self.begin_slot(slot, None).await
+    }
+
+    /// The same as [`advance_slot`](Self::advance_slot), by a chain whose validator set in `slot` is the one
+    /// that begins at `first_slot`.
+    ///
+    /// A node that was not given that set begins the slot all the same. It then acts as it does after a set's
+    /// [last slot](ValidatorSet::ending_with): it signs, certifies and expires nothing from `first_slot` on, and is
+    /// not ready, until it is given the set.
+    pub async fn advance_slot_in(&self, slot: Slot, first_slot: Slot) -> Result<(), Error> {
+        if first_slot > slot {
+            return Err(BadEpoch::NotBegun { first_slot, slot }.into());
+        }
+        self.begin_slot(slot, Some(first_slot)).await
+    }
+
+    async fn begin_slot(&self, slot: Slot, set: Option<Slot>) -> Result<(), Error> {
         let begin = move |driver: &mut Driver| {
             if driver.timetable.is_some() {
                 return Err(Error::SlotsFollowClock);
@@ -125,24 +142,46 @@ impl Node {
             }
             let unread = driver.sets_to_read_for(slot);
             if unread.is_empty() || slot < driver.chain_slot {
-                driver.advance_slot(slot);
+                driver.advance_slot(slot, set);
                 return Ok(None);
             }
             Ok(Some(unread))
         };
         // Only a long step outruns the sets in memory.
         let Some(unread) = self.ask(begin).await?? else { return Ok(()) };
-        self.unattended(async move |node| node.read_sets_and_begin(unread, slot).await).await
-    }
-
-    async fn read_sets_and_begin(&self, unread: Vec<Slot>, slot: Slot) -> Result<(), Error> {
         let read = |store: &Store| {
             unread.into_iter().map(|it| (it, sets::read(store.epochs(), it))).collect()
         };
-        let found = self.on_disk(&permit(&self.0.jobs.reading).await, read).await?;
-        self.ask(move |driver| {
-            driver.on_sets_read(found);
-            driver.advance_slot(slot);
+        self.unattended(async move |node| {
+            let found = node.on_disk(&permit(&node.0.jobs.reading).await, read).await?;
+            node.ask(move |driver| {
+                driver.on_sets_read(found);
+                driver.advance_slot(slot, set);
+            })
+            .await
+        })
+        .await
+    }
+
+    /// Reads the set of `slot` from the disk, after it has left memory. As in memory, a set counts only if its
+    /// last slot leaves room for no other, or peers have named it.
+    pub(crate) async fn stored_set(&self, slot: Slot) -> Result<(ChainId, Arc<Epoch>), Error> {
+        let place = move |driver: &mut Driver| {
+            let live = driver.swarm().live();
+            let is_named = live.members().have_peers_named_set(slot);
+            Some((live.chain(), driver.stored_set_of(slot)?, is_named))
+        };
+        let (chain, first_slot, is_named) =
+            self.ask(place).await?.ok_or(Error::NoValidatorSet(slot))?;
+        let read = move |store: &Store| match sets::read(store.epochs(), first_slot) {
+            Kept::Intact(set) if set.last_slot.map_or(is_named, |last| slot <= last) => {
+                Ok((chain, Arc::new(set.into_epoch(None))))
+            }
+            Kept::Unread(_) => Err(Error::Unreadable),
+            _ => Err(Error::NoValidatorSet(slot)),
+        };
+        self.unattended(async move |node| {
+            node.on_disk(&permit(&node.0.jobs.reading).await, read).await?
         })
         .await
     }
@@ -151,7 +190,8 @@ impl Node {
     /// several, call it once for each.
     ///
     /// Tell every node, as soon as it is known: before the slot, or as it begins. Saying the same
-    /// again is harmless. A restarted node has forgotten it. While it has yet to read the slot's set from its
+    /// again is harmless. A restarted node recalls the names of earlier slots only, so name those of the current
+    /// and later ones again. While it has yet to read the slot's set from its
     /// disk, it may give [`Error::Unreadable`]: say it again.
     pub async fn set_proposer(&self, slot: Slot, key: PublicKey) -> Result<(), Error> {
         if slot > MAX_SLOT {

@@ -70,6 +70,15 @@ pub struct Wait {
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
+pub struct SetInForce {
+    /// The first slot of the validator set in force. A node that lacks that set signs, certifies and expires nothing
+    /// from there on, and is not ready, until it is given it.
+    epoch: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 pub struct SuppliedIn {
     /// The slot that the chain has reached. The retention counts from no earlier one.
     slot: Option<u64>,
@@ -236,15 +245,22 @@ async fn receive_items(
 #[utoipa::path(
     post,
     path = "/v1/slots/{slot}",
-    params(("slot" = u64, Path)),
+    params(("slot" = u64, Path), SetInForce),
     responses(
         (status = 204),
-        (status = 400, body = Problem, description = "The slot is 2^63 or more"),
+        (status = 400, body = Problem, description = "The slot is 2^63 or more, or is before `epoch`"),
         (status = 409, body = Problem, description = "Slots follow the clock on this node"),
     )
 )]
-pub async fn advance_slot(State(node): State<Node>, slot: InPath<u64>) -> Reply<StatusCode> {
-    node.advance_slot(slot?.0).await?;
+pub async fn advance_slot(
+    State(node): State<Node>,
+    slot: InPath<u64>,
+    query: InQuery<SetInForce>,
+) -> Reply<StatusCode> {
+    match query?.epoch {
+        Some(first_slot) => node.advance_slot_in(slot?.0, first_slot).await?,
+        None => node.advance_slot(slot?.0).await?,
+    }
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -18,11 +18,13 @@ mod http;
 #[cfg(feature = "http")]
 mod overload;
 mod proposers;
+mod recalled_proposers;
 mod returns;
 #[path = "../../../lab/tests/storage/rig.rs"]
 #[expect(dead_code, reason = "the store's own tests use the rest")]
 mod rig;
 mod sequence;
+mod set_in_force;
 mod signing;
 mod silent_proposers;
 #[cfg(feature = "http")]

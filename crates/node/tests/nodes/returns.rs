@@ -215,13 +215,31 @@ async fn give_410_sets(cluster: &Cluster, nodes: &[Node]) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "NoValidatorSet")]
-async fn known_issue_outrun_sets_an_owed_block_is_verified_however_many_have_followed() {
+async fn an_owed_block_is_verified_however_many_have_followed() {
     let cluster = Cluster::new(4);
     let nodes = cluster.start().await;
     let certificate = outrun(&cluster, &nodes).await;
     give_410_sets(&cluster, &nodes).await;
     nodes[0].verify_certificate(certificate).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wiped_node_verifies_by_no_stored_set_that_another_may_have_followed() {
+    let cluster = Cluster::new(4);
+    let nodes = cluster.start().await;
+    let certificate = outrun(&cluster, &nodes).await;
+    give_410_sets(&cluster, &nodes).await;
+    // Its disk has the set of slot 0, and not that of slot 5.
+    let node = wipe(&cluster, &nodes[3], 560).await;
+    for slot in 151..=560 {
+        node.set_validators(Cluster::set(slot, &cluster.validators)).await.unwrap();
+    }
+    node.shutdown().await;
+    let last = Cluster::set(560, &cluster.validators);
+    let node = cluster.builder_in(3, last).slot(560).start().unwrap();
+    node.ready().await.unwrap();
+    let verdict = node.verify_certificate(certificate).await;
+    assert!(matches!(verdict, Err(Error::NoValidatorSet(10))), "{verdict:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

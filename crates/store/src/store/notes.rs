@@ -1,19 +1,19 @@
 //! Reading and writing the small files beside custody: slots, ages, rates, tombstones, pins and the witness record.
 //!
 //! A file that cannot be read is a fault, is not overwritten, and is read again. A write that fails is a fault too,
-//! and stays due. Only the ages and the rates may be lost, since that costs no promise.
+//! and stays due. Only the ages, the rates and the proposers may be lost, since that costs no promise.
 
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 
 use swell_protocol::custody::DiskNews;
-use swell_protocol::{ClaimKey, LinkRates, Slot, Span};
+use swell_protocol::{ClaimKey, LinkRates, PublicKey, Slot, Span};
 
 use super::Store;
 use crate::error::Fault;
 use crate::mutex::locked;
 use crate::slots::Slots;
-use crate::{ages, rates};
+use crate::{ages, proposers, rates};
 
 /// What this process would have those files say. Its lock is never held across I/O.
 #[derive(Default)]
@@ -25,6 +25,7 @@ pub(crate) struct Hints {
     pub unreported_slot: Slot,
     /// Rates that have yet to be written.
     rates: Option<LinkRates>,
+    proposers: proposers::Names,
     /// The synced state of the drain mark.
     pub is_draining: bool,
 }
@@ -74,6 +75,16 @@ impl Store {
     /// The rates that were last written, unless they are damaged or implausible.
     pub fn remembered(&self) -> Option<LinkRates> {
         rates::read(&*self.disk, &self.seal)
+    }
+
+    /// Takes a proposer that the chain has named, for the next process. It does not touch the disk.
+    pub fn note_proposer(&self, slot: Slot, key: PublicKey) {
+        locked(&self.hints).proposers.add(slot, key);
+    }
+
+    /// The proposers that were last written, unless their file is damaged.
+    pub fn recalled_proposers(&self) -> Vec<(Slot, PublicKey)> {
+        proposers::read(&*self.disk, &self.seal)
     }
 
     /// Reads a directory that has come into use, and merges it with what this process knows.
@@ -160,6 +171,10 @@ impl Store {
         }
         let (disk, seal) = (&*self.disk, &self.seal);
         let are_pins_due = has_ticked || locked(&self.health).unwritten.is_some();
+        let names = locked(&self.hints).proposers.take_unwritten();
+        if let Some(names) = names {
+            log("proposers", proposers::write(disk, seal, names));
+        }
         let witness = self.witness.flush(disk, seal);
         let tombstones = locked(&self.tombstones).flush(disk);
         self.note_full_ring();

@@ -83,7 +83,8 @@ impl Membership {
 
     /// The named proposers of a slot that its validator set allows.
     fn valid_names(&self, slot: Slot) -> impl Iterator<Item = PublicKey> {
-        self.epoch_of(slot).filter(|epoch| epoch.is_told()).into_iter().flat_map(move |epoch| {
+        let epoch = self.epoch_of(slot).filter(|epoch| epoch.is_told() && self.covers(epoch, slot));
+        epoch.into_iter().flat_map(move |epoch| {
             let valid = self.told.of(slot).iter().filter(move |key| epoch.may_propose(slot, key));
             valid.copied().take(epoch.max_proposers())
         })
@@ -101,9 +102,10 @@ impl Membership {
             || (self.held_from.min(self.oldest_slot())..=last()).contains(&slot)
     }
 
-    /// The same, unless this node lacks an outrun set that may be that slot's.
+    /// The same, unless this node lacks a set that may be that slot's: an outrun one, or one that the chain has named.
     fn trusted_schedule(&self, slot: Slot) -> Option<&Arc<Epoch>> {
-        self.schedule_of(slot).filter(|_| !self.is_in_lacked_past(slot))
+        let is_lacking = self.is_in_lacked_past(slot) || self.missed_named_set(slot).is_some();
+        self.schedule_of(slot).filter(|_| !is_lacking)
     }
 
     /// The keys that may publish in `slot`, as far as they are known.

@@ -1,13 +1,48 @@
 //! Whether this node's validator set for a slot is the network's.
 //!
-//! A node can miss a set, and then takes the one before it for that set's slots. Only its peers can tell it so,
-//! and custody sums up their word as a [`Standing`].
+//! A node can miss a set, and then takes the one before it for that set's slots. Its chain can tell it so, by a
+//! last slot or by naming the set in force. Otherwise only its peers can, and custody sums up their word as a [`Standing`].
 
 use super::Membership;
 use crate::seam::Standing;
 use crate::{Epoch, Slot};
 
 impl Membership {
+    /// Takes the chain's word that the set which begins at `first_slot` is in force in `slot`. Says whether that
+    /// changes for which slots this node has a set.
+    pub fn name_set(&mut self, slot: Slot, first_slot: Slot) -> bool {
+        let is_held = self.epoch_of(slot).is_some_and(|epoch| epoch.first_slot() == first_slot);
+        let has_changed = first_slot <= slot && self.missed.name(slot, first_slot, is_held);
+        if has_changed {
+            self.far_turn.take();
+        }
+        has_changed
+    }
+
+    /// The first slot of the set that the chain has named for `slot` or an earlier one, if this node would use
+    /// another there.
+    pub fn missed_named_set(&self, slot: Slot) -> Option<Slot> {
+        let held = self.epoch_of(slot).map_or(0, |epoch| epoch.first_slot());
+        self.missed.after(held).filter(|&first| first <= slot)
+    }
+
+    /// The last slot for which `epoch` may be used: its own last, or the one before a set that this node has missed.
+    pub(super) fn end_of_set(&self, epoch: &Epoch) -> Option<Slot> {
+        let first = epoch.first_slot();
+        let before_missed = self.missed.after(first).map(|missed| missed.max(first) - 1);
+        epoch.last_slot().into_iter().chain(before_missed).min()
+    }
+
+    /// True if `epoch`, which has begun by `slot`, has not ended before it.
+    pub(super) fn covers(&self, epoch: &Epoch, slot: Slot) -> bool {
+        self.end_of_set(epoch).is_none_or(|last| slot <= last)
+    }
+
+    /// True if the set in use has ended before `slot`, and this node lacks the next.
+    pub fn has_set_ended(&self, slot: Slot) -> bool {
+        self.epoch_of(slot).is_some_and(|epoch| !self.covers(epoch, slot))
+    }
+
     /// Takes what peers have shown of this node's slot and validator sets.
     pub fn set_standing(&mut self, standing: Standing) {
         // Peers name only their retained sets. Older ones stay known if this node has never lost track.
@@ -90,11 +125,13 @@ impl Membership {
     pub fn known_set(&self, slot: Slot) -> Option<&std::sync::Arc<Epoch>> {
         self.schedule_of(slot).filter(|epoch| match epoch.last_slot() {
             Some(_) => self.has_sole_set(slot) && !self.standing.is_outvoted,
-            None => {
-                self.may_certify(epoch, slot)
-                    && self.named.is_some_and(|[from, until]| (from..=until).contains(&slot))
-            }
+            None => self.may_certify(epoch, slot) && self.have_peers_named_set(slot),
         })
+    }
+
+    /// True if peers have named the set that this process was given for `slot`, even if it has since left memory.
+    pub fn have_peers_named_set(&self, slot: Slot) -> bool {
+        self.named.is_some_and(|[from, until]| (from..=until).contains(&slot))
     }
 
     /// True if `slot` had expired before peers named this node's sets, so that they never will name its own.

@@ -262,6 +262,15 @@ fn neither_many_poor_contacts_nor_a_few_rich_ones_show_that_a_block_has_spread()
 }
 
 #[test]
+fn a_node_that_nobody_outvotes_certifies_by_no_older_set_than_the_chain_has_named() {
+    for (first_slot, count) in [(MY_SLOT, 0), (0, 1)] {
+        let mut rig = Rig::new(validators(0..9), 5);
+        rig.world.peers.members.name_set(MY_SLOT, first_slot);
+        assert_eq!((1..=5).flat_map(|peer| certificates(&rig.sign(peer))).count(), count);
+    }
+}
+
+#[test]
 #[should_panic(expected = "the chain's set refuses the certificate")]
 fn known_issue_w1_a_node_that_nobody_outvotes_certifies_by_an_old_set() {
     let (mut rig, mut others) = (Rig::new(validators(0..9), 5), World::new(9));

@@ -1,6 +1,7 @@
 //! What the driver and the handle do with the sequence.
 
-use std::ops::Range;
+use std::collections::BTreeSet;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use swell_protocol::{Absence, Epoch, Input, Slot};
@@ -14,9 +15,27 @@ use crate::validators::ValidatorSet;
 impl Driver {
     /// True if the set in use for `slot` may not be the one that this node, or an honest peer, was given for it.
     pub fn lacks_set(&self, slot: Slot) -> bool {
-        self.sets.lacks(&self.addresses, slot, self.swarm().slot())
+        self.sets.is_out_of_use(&self.addresses, slot, self.swarm().slot())
+            || self.sets.ended_before(&self.addresses, slot).is_some()
             || self.swarm().live().members().is_in_unknown_set(slot)
+            || self.missed_named_set(slot).is_some()
             || self.withdrawn_sets().any(|it| self.sets.begun_by(slot) == Some(it.0))
+    }
+
+    /// The slots whose set this node knows of and does not have in use, oldest first. The protocol itself knows which
+    /// slots follow a set's end, and what peers and the chain have named.
+    pub fn lacked_slots(&self) -> Vec<RangeInclusive<Slot>> {
+        let (sets, now) = (&self.sets, self.swarm().slot());
+        let deleted = sets.marks.deleted.into_iter().flatten().flat_map(|it| [it, it + 1]);
+        let edges = sets.sequence.keys().copied().chain(deleted);
+        let edges = BTreeSet::from_iter(edges.chain([0, sets.terms.calendar.oldest(now)]));
+        let withdrawn = Vec::from_iter(self.withdrawn_sets().map(|it| Some(it.0)));
+        let lasts = edges.iter().skip(1).map(|next| next - 1).chain([Slot::MAX]);
+        let spans = edges.iter().zip(lasts).map(|(&first, last)| first..=last);
+        Vec::from_iter(spans.filter(|span| {
+            sets.is_out_of_use(&self.addresses, *span.start(), now)
+                || withdrawn.contains(&sets.begun_by(*span.start()))
+        }))
     }
 
     /// The sets that peers have withdrawn, and that only this node's disk has brought back.
@@ -39,14 +58,20 @@ impl Driver {
     /// Gives the reason to ask again if any retained slot's set is lacking. A block may then be there whose header cannot be checked.
     pub fn check_retained_sets(&self) -> Result<(), Absence> {
         let now = self.swarm().slot();
-        let is_lacking = |first_slot| self.sets.is_lacking(&self.addresses, first_slot);
+        let retained = self.sets.terms.calendar.oldest(now)..=now;
+        let is_retained = |slots: &RangeInclusive<Slot>| retained.contains(slots.end());
         if self.swarm().live().members().first_unknown_set().is_some() {
             Err(Absence::CatchingUp)
-        } else if self.lacks_set(now) || self.sets.near(now, 0).into_iter().any(is_lacking) {
+        } else if self.lacks_set(now) || self.lacked_slots().iter().any(is_retained) {
             Err(Absence::Held)
         } else {
             Ok(())
         }
+    }
+
+    /// The first slot of the set that the chain has named for `slot`, if this node lacks it.
+    fn missed_named_set(&self, slot: Slot) -> Option<Slot> {
+        self.swarm().live().members().missed_named_set(slot)
     }
 
     fn missed_sets(&self) -> Option<[Slot; 2]> {
@@ -73,7 +98,7 @@ impl Driver {
 
     /// True if the last set has ended, and no other has been given for the current slot.
     pub fn has_set_ended(&self) -> bool {
-        self.sets.ended_before(&self.addresses, self.swarm().slot()).is_some()
+        self.swarm().live().members().has_set_ended(self.swarm().slot())
     }
 
     /// What to tell the operator, if anything is wrong with the sets.
@@ -86,7 +111,14 @@ impl Driver {
                  missing; give it the sets of all retained slots, from that one on"
             )
         });
-        self.sets.fault(&self.addresses, self.swarm().slot(), self.is_slot_a_guess()).or(missed)
+        let now = self.swarm().slot();
+        let named = self.missed_named_set(now).map(|first| {
+            format!(
+                "the chain says that the validator set of slot {first} is in force, and this node \
+                 has another for slot {now}, so it signs nothing; give it that set"
+            )
+        });
+        self.sets.fault(&self.addresses, now, self.is_slot_a_guess()).or(named).or(missed)
     }
 
     /// A start that guesses its slot may be far behind, until the chain speaks.
@@ -125,6 +157,16 @@ impl Driver {
     /// The store, if only it has the set that begins at this slot.
     pub fn store_of_set(&self, first_slot: Slot) -> Option<Arc<Store>> {
         self.has_only_file_of_set(first_slot).then(|| self.disk.store().clone())
+    }
+
+    /// Where the set of `slot` begins, if it has left memory and nothing is known against the disk's.
+    pub fn stored_set_of(&self, slot: Slot) -> Option<Slot> {
+        let first_slot = self.sets.begun_by(slot).filter(|&it| self.has_only_file_of_set(it))?;
+        let is_sound = self.sets.sequence[&first_slot] == State::Sound
+            && self.sets.unlisted.is_none()
+            && self.sets.deleted(first_slot, slot).is_none()
+            && self.withdrawn_sets().all(|it| it.0 != first_slot);
+        is_sound.then_some(first_slot)
     }
 
     /// Refuses a set that this node could not take even if it had room. It changes nothing.
@@ -200,6 +242,7 @@ impl Driver {
     /// Refuses a chain's new set that precedes another of its sets, unless this node may have been left without it.
     pub fn check_order(&self, slot: Slot) -> Result<(), Error> {
         let may_be_left_out = self.sets.ended_before(&self.addresses, slot).is_some()
+            || self.missed_named_set(slot).is_some()
             || self.has_gap_from(slot)
             || self.missed_sets().is_some_and(|[_, last]| slot <= last)
             || self.is_named_as_lacked(slot)
