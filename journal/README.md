@@ -48,7 +48,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Handing over a key](handing-over-a-key.md), [surveys](surveys.md), and [the counts over the cap](the-counts-over-the-cap.md).
 - [What a node knows](what-a-node-knows.md), [a proposer's word](a-proposers-word.md), and [one expiry, and accepted headers](one-expiry-and-accepted-headers.md).
 - [A drain's debts](a-drains-debts.md).
-- [Knowing a validator set](knowing-a-validator-set.md).
+- [Knowing a validator set](knowing-a-validator-set.md), and [what a chain tells a node](what-a-chain-tells-a-node.md): the set in force, cut rosters, stored sets and named proposers.
 - [Disk format 5](disk-format-5.md) and [disk format 4](disk-format-4.md), on [the log of segments](custody-on-disk.md).
 - Earlier designs that those replace in part: [fetching by root](fetching-by-root.md), [clocks that leap](clocks-that-leap.md), and [comparing rosters](comparing-rosters.md).
 

@@ -54,4 +54,4 @@ Had nodes 6 to 8 been heard, they would hold a third, which liars may too. To be
 
 The third pair was run on ten real nodes, without the later set, for 40 s. Node 0 stayed ready. It said "ask again" of a known root's header and of an unknown one's, and made no certificate. So there only readiness is wrong.
 
-All three end if every set must name its last slot. That would refuse every chain that names none today.
+All three end if every set must name its last slot. That would refuse every chain that names none today. They also end for a chain that [names the set in force](what-a-chain-tells-a-node.md).

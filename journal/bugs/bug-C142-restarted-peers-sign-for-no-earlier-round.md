@@ -1,4 +1,4 @@
-# C142: a block in flight is never dispersed once its peers restart in a later round (open)
+# C142: a block in flight is never dispersed once its peers restart in a later round
 
 **Found by** the test of clients and connectors.
 
@@ -8,4 +8,8 @@
 
 **Script.** `tests/bugs/adapters/a_block_in_flight_is_never_dispersed_once_its_peers_restart_in_a_later_round.py`
 
-**Not fixed.** A node must not sign for a turn that it cannot check, and named proposers are documented as forgotten at a restart. Storing them would put a sync into every round, and was not tried. The manual now says to name such a round again.
+**Fix.** The node writes its last 512 names to a file that is never synced, and a new process takes those of the slots before its first. See [the journal](../what-a-chain-tells-a-node.md#named-proposers).
+
+**Tests.** The script, and `recalled_proposers::peers_that_restart_in_a_later_round_sign_for_an_earlier_rounds_block`.
+
+**Cost.** A restart can no longer correct the name of a past round. A new disk, or a power cut within the kernel's writeback, still forgets the names.

@@ -10,4 +10,4 @@
 
 **Tests.** `a_start_keeps_the_disks_first_epoch_if_the_rosters_is_cut_short`.
 
-**Cost.** To drop the last validators of a first epoch that has run, delete `0.epoch`. On an empty directory the cut file is the same as a true smaller roster, and that case stays open.
+**Cost.** To drop the last validators of a first epoch that has run, delete `0.epoch`. On an empty directory the cut file is the same as a true smaller roster. That case was [mended later](../what-a-chain-tells-a-node.md#a-roster-that-is-cut-in-its-first-epoch).

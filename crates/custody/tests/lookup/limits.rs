@@ -176,10 +176,10 @@ fn known_issue_n_keep8_a_node_with_no_peers_left_calls_a_block_that_it_has_delet
 }
 
 #[test]
-#[should_panic(expected = "on its own word")]
-fn known_issue_n_hub7_a_sole_validator_whose_set_has_no_last_slot_does_not_say_expired() {
-    let answer = after_deletion(1).get(0, root(0), None, 2.0);
-    assert!(answer != Err(Absence::Expired), "on its own word");
+fn a_sole_validator_that_lacks_the_set_in_force_says_to_ask_again() {
+    let mut net = after_deletion(1);
+    net.advance_in(0..1, 6, 5);
+    assert_eq!(net.get(0, root(0), None, 2.0), Err(Absence::CatchingUp));
 }
 
 #[test]
@@ -206,13 +206,12 @@ fn a_block_over_the_limit_that_too_few_vouch_for_is_refused_and_not_called_missi
 }
 
 #[test]
-#[should_panic(expected = "it stays ready")]
-fn known_issue_w24_a_node_is_outvoted_by_validators_that_none_of_its_links_can_reach() {
+fn a_node_that_lacks_the_set_in_force_is_not_ready_though_it_hears_nobody_who_has_it() {
     let mut net = Network::new(validators(10, 4), &[], |_, _| {});
     net.run(4.0);
     net.tamper = Box::new(|from, _, _| from < 4);
     net.give_set(4..10, 1);
-    net.advance(0..10, 1);
+    net.advance_in(0..10, 1, 1);
     net.run(30.0);
     assert!(!net.is_caught_up(0), "it stays ready");
 }

@@ -193,6 +193,12 @@ impl Network {
         self.change(nodes, |members, now| _ = members.begin_slot(now, slot));
     }
 
+    /// Begins a slot, and names the first slot of the set in force.
+    pub fn advance_in(&mut self, nodes: Range<usize>, slot: Slot, first_slot: Slot) {
+        self.change(nodes.clone(), |members, _| _ = members.name_set(slot, first_slot));
+        self.advance(nodes, slot);
+    }
+
     /// Gives these nodes a set of the same validators and lanes that begins in `slot`.
     pub fn give_set(&mut self, nodes: Range<usize>, slot: Slot) {
         let list = self.nodes[0].members.current_epoch().roster().validators().to_vec();
