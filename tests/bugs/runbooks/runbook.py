@@ -9,6 +9,7 @@ sys.path += [
 
 import disks
 from network import PORT, run
+
 from rig import Network, add_spare, conclude, drains, stands_by, until, walk
 
 __all__ = [

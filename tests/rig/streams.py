@@ -1,0 +1,75 @@
+"""The calls that stay open: writing a block as a stream, and following a node's events."""
+
+import contextlib
+import http.client
+import json
+import time
+
+from .steps import background, require
+
+
+def split_stream(body):
+    """The bytes of a stream's slices, and its last line, which is None if the reply was cut."""
+    slices, at = [], 0
+    while length := int.from_bytes(body[at : at + 4]):
+        slices.append(body[at + 4 : at + 4 + length])
+        at += 4 + length
+    last_line = body[at + 4 :]
+    return b"".join(slices), json.loads(last_line) if last_line else None
+
+
+class StreamWriter:
+    """A block that is being streamed. It stays open until `finish` or `abandon`."""
+
+    def __init__(self, node, target, seconds=60):
+        self.node, self.written = node, b""
+        self.entry = node.begin_call("POST", target, seconds, headers={})
+        self.connection = node.connect(seconds)
+        node.sandbox.callback(self.connection.close)
+        self.connection.putrequest("POST", target)
+        for header in (node.authorization | {"Transfer-Encoding": "chunked"}).items():
+            self.connection.putheader(*header)
+        self.connection.endheaders()
+
+    def write(self, data):
+        """A node that has refused the stream takes no more bytes, and `finish` says why."""
+        self.written += data
+        with contextlib.suppress(OSError):
+            self.connection.send(b"%x\r\n%b\r\n" % (len(data), data))
+        return self
+
+    def finish(self):
+        """Ends the block, and returns the node's reply."""
+        self.entry.update(sent=self.node.record.digest(self.written), finished=time.time())
+        self.write(b"")
+        with contextlib.closing(self.connection):
+            return self.node.end_call(self.entry, self.connection)
+
+    def abandon(self):
+        self.connection.close()
+
+
+class Events(list):
+    """A node's events as they come, each with the monotonic time `at` which it did."""
+
+    def __init__(self, node, after):
+        connection = node.connect(1500)
+        headers = {} if after is None else {"Last-Event-ID": str(after)}
+        connection.request("GET", "/v1/events", None, node.authorization | headers)
+        response = connection.getresponse()
+        require(response.status == 200, f"{node} gives no events")
+        background(self._read, node, node.run, connection, response)
+
+    def _read(self, node, run, connection, response):
+        with (
+            contextlib.closing(connection),
+            contextlib.suppress(OSError, http.client.HTTPException),
+        ):
+            for line in response:
+                if line.startswith(b"data:"):
+                    event = json.loads(line[5:])
+                    node.note("event", run=run, event=event)
+                    self.append(event | {"at": time.monotonic()})
+
+    def of_type(self, name):
+        return [event for event in self if event["type"] == name]
