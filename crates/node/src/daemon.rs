@@ -326,15 +326,16 @@ async fn apart<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> 
 /// Logs the first readiness, and every long loss of it with its end. It returns if the node stops.
 async fn log_readiness(node: &Node) {
     let (mut last_ready, mut said_ready, mut said_unready) = (Instant::now(), false, false);
-    while let Ok(ready) = node.is_ready().await {
-        if ready {
+    while let Ok(readiness) = node.readiness().await {
+        if readiness.is_ok() {
             if !said_ready {
                 tracing::info!("ready");
             }
             (last_ready, said_ready, said_unready) = (Instant::now(), true, false);
-        } else if !said_unready && last_ready.elapsed() > UNREADY_PATIENCE {
-            let cause = node.cause_of_unreadiness().await;
-            let cause = cause.unwrap_or("too few peers answer; run swell doctor");
+        } else if let Err(cause) = readiness
+            && !said_unready
+            && last_ready.elapsed() > UNREADY_PATIENCE
+        {
             tracing::warn!("not ready: {cause}");
             (said_ready, said_unready) = (false, true);
         }

@@ -1,7 +1,7 @@
 //! The errors of the handle.
 
 use swell_codec::{Root, TooLarge};
-use swell_protocol::{AheadError, ProposerError, PublishError, Slot};
+use swell_protocol::{AheadError, ProposerError, PublishError, Reason, Slot};
 use swell_store::GuardError;
 
 use crate::followers::BadFollowing;
@@ -121,12 +121,9 @@ pub enum Error {
     /// A validator set is in use, and is not on disk.
     #[error("a restart would lose this validator set ({0}); check the disk, and give it again")]
     EpochNotKept(std::io::Error),
-    /// The node lacks the block, and has not caught up with its peers, so that means nothing.
-    #[error(
-        "this node has not caught up with its peers, and cannot say yet; try again, and see \
-         `swell doctor` if this lasts"
-    )]
-    CatchingUp,
+    /// The node has not caught up with its peers, for this reason, so it cannot say yet.
+    #[error(transparent)]
+    CatchingUp(Reason),
     /// A get has named the root of a block that is over this node's limit, and too few validators vouch for it.
     /// Any proposer can make such a root. It is no verdict, and is transient, since more may vouch for it later.
     #[error(
@@ -159,7 +156,7 @@ impl Error {
         matches!(self, Self::Busy | Self::Unresponsive | Self::Unreadable | Self::ReadFailed(_))
             || matches!(
                 self,
-                Self::CatchingUp
+                Self::CatchingUp(_)
                     | Self::LeftSet
                     | Self::OverLimit { .. }
                     | Self::Refused(
@@ -169,6 +166,16 @@ impl Error {
                             | PublishError::Backlogged { .. }
                     )
             )
+    }
+}
+
+impl From<Reason> for Error {
+    fn from(reason: Reason) -> Self {
+        match reason {
+            Reason::Unreadable => Self::Unreadable,
+            Reason::LeftSet => Self::LeftSet,
+            reason => Self::CatchingUp(reason),
+        }
     }
 }
 

@@ -92,8 +92,8 @@ pub use event::Event;
 pub use event_log::{EventId, Events};
 pub use followers::{BadFollowing, Upstream};
 pub use handle::{
-    Abandonment, DrainStatus, Node, Outcome, SlotBlock, SlotBlocks, StreamEnd, StreamPart,
-    StreamReader, StreamWriter, Verified,
+    Abandonment, DrainStatus, Node, Outcome, StreamEnd, StreamPart, StreamReader, StreamWriter,
+    Verified,
 };
 pub use items::{BadItems, MAX_ITEM_BYTES};
 pub use publication::Publication;
@@ -107,8 +107,8 @@ pub use swell_protocol::{
     Aggregate, AggregateCertificate, AheadError, Answer, AnyCertificate, BadAddress,
     BadCertificate, BadEntry, BadKey, Binding, BlockId, BlockState, BlsKey, Certificate, ChainId,
     Confidence, Entries, Entry, Epoch, Header, IndexSet, PeerId, ProposerError, ProposersPerSlot,
-    PublicKey, PublishError, Receipt, Roster, RosterError, Schedule, SecretKey, Signature, Slot,
-    Threshold, Validator, explain,
+    PublicKey, PublishError, Reason, Receipt, Roster, RosterError, Schedule, SecretKey, Signature,
+    Slot, SlotBlock, SlotBlocks, Threshold, Validator, explain,
 };
 pub use swell_store::{Fault, GuardError, OpenError};
 pub use validators::{BadEpoch, EpochFile, MAX_FUTURE_EPOCHS, MAX_SLOT, Turns, ValidatorSet};

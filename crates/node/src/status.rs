@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use swell_codec::Root;
+use swell_protocol::Reason;
 pub use swell_protocol::{
     AheadStatus, BlockState, BlockStatus, CustodyStatus, LaneStatus, NextEpoch, PeerStatus,
     RosterStatus, Status as SwarmStatus, UpstreamStatus,
@@ -20,6 +21,9 @@ pub struct Status {
     #[serde(flatten)]
     #[cfg_attr(feature = "http", schema(value_type = Object))]
     pub swarm: SwarmStatus,
+    /// Why it is not ready. It is absent if it is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub not_ready: Option<Cause>,
     /// The next slot in which it may publish, if the schedule has one in sight.
     pub next_turn: Option<u64>,
     /// How long until that slot begins: zero if it has, and absent if the chain advances the slots.
@@ -43,6 +47,22 @@ pub struct Status {
     pub items: ItemsStatus,
     /// Totals since the start.
     pub counters: Counters,
+}
+
+/// A [`Reason`] as the API gives it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "http", derive(utoipa::ToSchema))]
+pub struct Cause {
+    /// A word for programs, such as `no_quorum`.
+    pub reason: String,
+    /// What is wrong and what to do, for people.
+    pub message: String,
+}
+
+impl From<Reason> for Cause {
+    fn from(reason: Reason) -> Self {
+        Self { reason: reason.word().into(), message: reason.to_string() }
+    }
 }
 
 /// The cache of items, and totals since the start.

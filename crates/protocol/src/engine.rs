@@ -15,7 +15,7 @@ use swell_types::{
     Answer, Enrolment, Epoch, Event, GuardNews, PeerId, PublicKey, Slot, Span, Time,
 };
 
-use crate::{Swarm, custody, live, signing};
+use crate::{Faults, Query, QueryId, Reply, Swarm, custody, live, signing};
 
 /// A [`Swarm`], or something wrapped around one.
 ///
@@ -68,6 +68,19 @@ pub enum Input {
     /// The validator set will change. It must come from [`Epoch::next`] of the newest epoch, and
     /// should be given a few slots ahead, so that its links are up in time.
     Epoch(Arc<Epoch>),
+    /// A client asks something. It gets one [`Output::Reply`], unless it is cancelled.
+    Query {
+        /// The reply has it too.
+        id: QueryId,
+        /// The question.
+        query: Query,
+        /// The reply comes by this time, or for a get within its [grace](crate::BlockQuery::grace).
+        deadline: Time,
+    },
+    /// The client of a query has gone.
+    Cancel(QueryId),
+    /// What is now wrong with the validator sets and the files. Readiness and replies depend on it.
+    Faults(Faults),
     /// For the live path.
     Live(live::Input),
     /// For custody.
@@ -138,7 +151,14 @@ pub enum Output {
     Expire(Slot),
     /// Delete the validator sets that end before this slot.
     Prune(Slot),
-    /// The verdict on a root, for whichever clients are waiting. It also comes unasked.
+    /// The reply to an [`Input::Query`].
+    Reply {
+        /// The query's.
+        id: QueryId,
+        /// What to tell the client.
+        reply: Reply,
+    },
+    /// A root has its verdict. Clients that wait for it also get a [`Reply`](Self::Reply).
     Answer(Root, Answer),
     /// Something to tell the chain.
     Event(Event),

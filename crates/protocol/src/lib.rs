@@ -10,11 +10,19 @@
 //! | [`live`] | moves one coded object to everybody, or fetches one by its root |
 //! | [`custody`] | what this node owes, its repair, and its answers |
 //! | [`signing`] | whether a slot may be signed |
+//!
+//! From what those know, it decides its own [readiness](Swarm::readiness) and the [`Reply`] to each client's [`Query`].
 
 mod engine;
+mod knowledge;
+mod queries;
+mod query;
 mod swarm;
 
 pub use engine::{Engine, Input, Output};
+pub use knowledge::Faults;
+pub use queries::MAX_QUERIES;
+pub use query::*;
 pub use swarm::Swarm;
 pub use swell_live::{Tuning, TuningError, explain};
 pub use swell_types::*;

@@ -127,7 +127,8 @@ mod tests {
     #[test]
     fn a_long_wait_for_the_turn_uses_up_no_patience() {
         let patience = Duration::from_secs(1);
-        let mut refusal = Some(Problem { error: "catching_up".into(), message: String::new() });
+        let mut refusal =
+            Some(Problem { reason: None, error: "catching_up".into(), message: String::new() });
         let attempt = || Ok(refusal.take().inspect(|_| sleep(patience)).map_or(Ok(vec![7]), Err));
         assert_eq!(insist(patience, attempt).unwrap(), [7]);
     }

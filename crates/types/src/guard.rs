@@ -81,7 +81,8 @@ pub enum SigningRole {
 }
 
 /// Why a validator does not sign its turns at present.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum Hindrance {
     /// The process hears its twin, which has the links.
     #[error("another node is running with this key, and this one stands by")]

@@ -218,7 +218,7 @@ impl Process {
                 }
             }
             // The checks hold a node to its supply from the sync on, which is earlier.
-            Output::Recorded(..) | Output::Spare(..) => {}
+            Output::Recorded(..) | Output::Spare(..) | Output::Reply { .. } => {}
             Output::Answer(root, answer) => self.answer(now, root, answer, parts),
             Output::Event(event) => self.note(now, event, parts),
         }

@@ -85,7 +85,9 @@ impl Meddler for HearsNoMore {
     fn input(&mut self, now: Time, input: Input, swarm: &mut dyn Engine) {
         if let Input::Live(live::Input::Packet(_, packet)) = &input {
             for (_, message) in &packet.messages {
-                let is_block = |root| swarm.swarm().header(now, root).is_ok_and(|it| it.is_some());
+                let is_block = |root| {
+                    swarm.swarm().explain_root(root).iter().any(|it| it.block.slot.is_some())
+                };
                 assert!(!matches!(message, Message::More(id) if is_block(id.root)), "{message:?}");
             }
         }

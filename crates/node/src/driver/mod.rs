@@ -11,6 +11,7 @@ mod early;
 pub mod inbox;
 mod items;
 mod prepare;
+pub mod queries;
 mod requests;
 pub mod sets;
 mod sleep;
@@ -26,7 +27,8 @@ use swell_protocol::custody::{self, DiskJob, DiskNews, SupplyError};
 use swell_protocol::explain::Origin;
 use swell_protocol::wire::Packet;
 use swell_protocol::{
-    BlockId, Engine, Event, Input, Output, PeerId, PublicKey, PublishError, Slot, Time, live,
+    BlockId, Engine, Event, Input, Output, PeerId, PublicKey, PublishError, Reason, Slot, Time,
+    live,
 };
 use swell_store::OpenError;
 
@@ -36,7 +38,7 @@ use crate::log::Log;
 use crate::transport::Transport;
 use crate::turn::{self, Host};
 pub use addresses::AddressBook;
-pub use clients::{Clients, FETCH_LEASE, Holding};
+pub use clients::Clients;
 pub use disk::DiskThreads;
 use inbox::Inbox;
 pub use items::{Items, SharedStock};
@@ -150,6 +152,7 @@ impl Driver {
             errand(self);
             errands += 1;
         }
+        self.tend_queries();
         let more = turn::exchange(self);
         if !more && !self.transport.helpers.is_active() {
             self.engine.on_flushed();
@@ -188,6 +191,7 @@ impl Driver {
 
     fn chores(&mut self) {
         self.clients.sweep();
+        self.sweep_callers();
         for block in Vec::from_iter(self.clients.certificates.keys().copied()) {
             self.handle(live::Input::Awaited(block));
         }
@@ -309,7 +313,7 @@ impl Host for Driver {
             Output::Supplied(root, outcome) => self.on_supplied(root, outcome),
             Output::Recorded(root, is_kept) => {
                 for supplier in self.clients.unrecorded.remove(&root).into_iter().flatten() {
-                    supplier.send(is_kept.then_some(root).ok_or(Error::CatchingUp)).ok();
+                    supplier.send(is_kept.then_some(root).ok_or(Reason::Unrecorded.into())).ok();
                 }
             }
             Output::Expire(before) => {
@@ -318,7 +322,9 @@ impl Host for Driver {
                 }
             }
             Output::Prune(before) => self.addresses.prune(before),
-            Output::Answer(root, answer) => self.clients.verdicts.answer(&root, &answer),
+            Output::Reply { id, reply } => self.on_reply(id, reply),
+            // Clients get these as replies.
+            Output::Answer(..) => {}
             Output::Event(Event::Banned(peer, offence)) => {
                 let key = self.addresses.key_of(peer).map(|key| key.to_string());
                 tracing::warn!(key, ?offence, "a validator is banned for a time");
@@ -357,9 +363,7 @@ impl Driver {
             }
             Pack(..) | Items(..) | Recipe(..) | Mend(..) | Cut(..) | Slice(..) => self.start_work(),
             live::Output::Bls(job) => self.workers.run_bls(*job),
-            live::Output::Certificate(threshold, certificate) => {
-                self.clients.gathered.answer(&(certificate.header().id(), threshold), &certificate);
-            }
+            live::Output::Certificate(..) => {}
             Remember(rates) => {
                 self.store().remember(rates);
                 self.disk.write();
@@ -372,7 +376,7 @@ impl Driver {
             SupplyError::NoRoom => Error::TooManySupplied,
             SupplyError::NotSaved => Error::NotSaved(self.disk_fault()),
             SupplyError::Draining => Error::Draining,
-            SupplyError::LacksSet => Error::CatchingUp,
+            SupplyError::LacksSet => Reason::LacksSet.into(),
             SupplyError::LeftSet => Error::LeftSet,
             SupplyError::Standby => PublishError::Standby.into(),
         });

@@ -3,23 +3,15 @@
 use std::sync::Arc;
 
 use swell_codec::{Encoded, Root};
-use swell_protocol::{
-    Absence, Answer, BlockId, Epoch, Header, IndexSet, Input, PublicKey, PublishError, Slot, Swarm,
-    Time, custody, live,
-};
+use swell_protocol::{BlockId, Epoch, IndexSet, Input, PublicKey, PublishError, Slot, Swarm, live};
 use swell_store::{Fault, Store};
-use tokio::sync::oneshot;
 
+use super::Driver;
 use super::clients::MAX_WAITING;
-use super::{Driver, FETCH_LEASE, Holding};
 use crate::error::Error;
 use crate::items::Hint;
 use crate::publication::Publication;
 use crate::turn;
-
-fn transient(absence: Absence) -> Error {
-    if absence == Absence::Held { Error::Unreadable } else { Error::CatchingUp }
-}
 
 impl Driver {
     pub fn store(&self) -> &Store {
@@ -36,13 +28,6 @@ impl Driver {
 
     pub fn swarm(&self) -> &Swarm {
         self.engine.swarm()
-    }
-
-    pub fn is_ready(&self) -> bool {
-        self.swarm().is_ready()
-            && !self.swarm().is_paused(self.now.time)
-            && !self.lacks_set(self.swarm().slot())
-            && self.store().lasting_fault().is_none()
     }
 
     /// Takes the chain's word. Its first in this process ends the guess, even if it names the same slot or an earlier one.
@@ -142,17 +127,12 @@ impl Driver {
         self.addresses.epochs().iter().rfind(|epoch| epoch.first_slot() <= slot).cloned()
     }
 
-    pub fn holding(&self, root: Root) -> Holding {
-        let Some(commitment) = self.swarm().commitment(root) else { return Holding::Nothing };
-        let in_custody = self.store().indexes(root).len();
-        if in_custody >= commitment.layout().k() { Holding::Block } else { Holding::Header }
-    }
-
     /// A root's acknowledged chunks, and their slot. It is an error if more may have been acknowledged.
     pub fn listing(&mut self, root: Root) -> Result<(Option<Slot>, IndexSet), Error> {
         // The protocol must know of all that has been lost or read by now.
         self.take_disk_news();
-        let listing = self.swarm().listing(root).ok_or(Error::CatchingUp)?;
+        let listing = self.swarm().listing(root);
+        let listing = listing.ok_or_else(|| self.swarm().cause_of_doubt(self.now.time))?;
         let may_lack_lane = self.store().may_have_more(root) && self.fault_of_sets().is_some();
         if !listing.is_complete || may_lack_lane {
             return Err(Error::Unreadable);
@@ -164,60 +144,7 @@ impl Driver {
     pub fn may_hold(&mut self, root: Root) -> bool {
         let is_hidden = self.store().may_have_more(root);
         self.take_disk_news();
-        is_hidden || self.holding(root) == Holding::Block
-    }
-
-    /// What to say of a block that has not come.
-    pub fn absence(&mut self, root: Root, slot: Option<Slot>, since: Time) -> Absence {
-        self.take_disk_news();
-        if let Err(doubt) = self.check_retained_sets() {
-            return doubt;
-        }
-        self.swarm().absence(root, slot, since..self.swarm().now())
-    }
-
-    pub fn header(&mut self, root: Root) -> Result<Option<Header>, Error> {
-        self.take_disk_news();
-        let header = self.swarm().header(self.now.time, root).map_err(transient)?;
-        if header.is_none() {
-            self.knows_headers(0)?;
-        }
-        Ok(header)
-    }
-
-    /// Gives a transient error if this node may lack a header of slot `from` or later.
-    pub fn knows_headers(&mut self, from: Slot) -> Result<(), Error> {
-        self.take_disk_news();
-        self.swarm().knows_headers(self.now.time, from).map_err(transient)?;
-        // Without its slot's set, a header seems to be signed by the wrong key.
-        self.check_retained_sets().map_err(transient)
-    }
-
-    /// A get begins, at the time that this gives.
-    pub fn on_asked(&mut self, root: Root, slot: Option<Slot>) -> Time {
-        self.handle(custody::Input::Asked(root, slot));
-        self.swarm().now()
-    }
-
-    /// Adds a client that waits for the verdict on `root`.
-    pub fn await_verdict(&mut self, root: Root) -> Result<oneshot::Receiver<Answer>, Error> {
-        let answer = self.clients.verdicts.add(root, self.holding(root).max_waiting());
-        answer.inspect_err(|_| self.workers.dropped.client += 1)
-    }
-
-    /// Has the protocol look for `root` for the length of one lease, and says whether it will. If it
-    /// will not, a block that arrives by itself still reaches those who wait.
-    pub fn fetch(&mut self, root: Root) -> bool {
-        self.clients.verdicts.renew(&root);
-        let now = self.now.real;
-        let is_leased =
-            self.swarm().commitment(root).is_some() || self.clients.lease_search(now, root);
-        if is_leased {
-            self.handle(custody::Input::Fetch(
-                root,
-                self.now.time + self.clock.protocol(FETCH_LEASE),
-            ));
-        }
-        is_leased
+        let in_custody = self.store().indexes(root).len();
+        is_hidden || self.swarm().commitment(root).is_some_and(|it| in_custody >= it.layout().k())
     }
 }

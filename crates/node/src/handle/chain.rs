@@ -45,7 +45,7 @@ impl Node {
         if source == Source::Chain && !is_in_use && !has_only_file {
             let fits = self.await_peers_word(move |driver| driver.check_order(slot).is_ok());
             if !fits.await? && self.ask(|driver| driver.awaits_first_peer()).await? {
-                return Err(Error::CatchingUp);
+                return Err(self.ask(|it| it.swarm().cause_of_doubt(it.now.time)).await?.into());
             }
         }
         let found = match has_only_file {
@@ -92,7 +92,7 @@ impl Node {
     ) -> Result<bool, Error> {
         let deadline = Instant::now() + PEERS_WORD.0;
         while !self.ask(test).await? {
-            if self.is_ready().await? || Instant::now() >= deadline {
+            if self.readiness().await?.is_ok() || Instant::now() >= deadline {
                 return Ok(false);
             }
             sleep(PEERS_WORD.1).await;

@@ -22,6 +22,7 @@ use super::connections::Connection;
 use super::failure::Failure;
 use super::memory::Turn;
 use super::model::Problem;
+use super::routes::block_name;
 use crate::handle::{Node, Verified};
 use crate::validators::MAX_VALIDATORS;
 
@@ -90,12 +91,9 @@ pub async fn certificate(
     wish: Result<Query<Wish>, QueryRejection>,
 ) -> Result<Response, Failure> {
     let Wish { threshold, timeout_ms, slot, proposer, format } = wish?.0;
-    if proposer.is_some() && slot.is_none() {
-        return Err(Failure::bad_request("give `slot` with `proposer`"));
-    }
+    let name = block_name(root?.0, slot, proposer)?;
     let timeout = Duration::from_millis(timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS));
-    let certificate =
-        node.gather((root?.0, slot.map(|slot| (slot, proposer))), threshold, timeout).await?;
+    let certificate = node.gather(name, threshold, timeout).await?;
     Ok(match format {
         Format::Json => Json(certificate).into_response(),
         Format::Binary => certificate.to_bytes().into_response(),

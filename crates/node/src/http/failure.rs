@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use swell_protocol::{AheadError, PublishError};
+use swell_protocol::{AheadError, PublishError, Reason};
 use swell_store::GuardError;
 
 use super::model::Problem;
@@ -15,7 +15,13 @@ pub struct Failure(StatusCode, Problem);
 
 impl Failure {
     pub fn new(status: StatusCode, error: &str, message: impl ToString) -> Self {
-        Self(status, Problem { error: error.into(), message: message.to_string() })
+        Self(status, Problem { error: error.into(), reason: None, message: message.to_string() })
+    }
+
+    /// A 503 that names its cause.
+    pub fn unavailable(error: &str, reason: Reason) -> Self {
+        let Self(status, problem) = Self::new(StatusCode::SERVICE_UNAVAILABLE, error, reason);
+        Self(status, Problem { reason: Some(reason.word().into()), ..problem })
     }
 
     pub fn bad_request(message: impl ToString) -> Self {
@@ -62,10 +68,10 @@ impl From<Error> for Failure {
                 (StatusCode::PAYLOAD_TOO_LARGE, "too_large")
             }
             Error::Refused(CatchingUp | PublishError::Hindered(_))
-            | Error::CatchingUp
             | Error::NotAhead(AheadError::LacksSet(_)) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "catching_up")
             }
+            Error::CatchingUp(reason) => return Self::unavailable("catching_up", *reason),
             Error::NotAhead(AheadError::OutOfTurn(_)) => (StatusCode::FORBIDDEN, "out_of_turn"),
             Error::NotAhead(AheadError::WrongTime { .. }) => (StatusCode::CONFLICT, "wrong_time"),
             Error::NotAhead(AheadError::SeveralProposers(_)) => {

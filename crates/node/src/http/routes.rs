@@ -14,7 +14,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use swell_codec::Root;
 use swell_protocol::explain::Explanation;
-use swell_protocol::{Header, PublishError};
+use swell_protocol::{BlockName, BlockQuery, Header, PublicKey, PublishError};
 use utoipa::{IntoParams, ToSchema};
 
 use super::access::Access;
@@ -36,8 +36,6 @@ const DEFAULT_DISPERSAL_TIMEOUT_MS: u64 = 12_000;
 
 /// The time in which a live block is promised.
 const DEFAULT_GET_TIMEOUT_MS: u64 = 2_000;
-/// The answer *invalid* has no evidence in it, and so waits for none. Most gets are over before it is looked up.
-const RECALL_AFTER: Duration = Duration::from_millis(20);
 
 /// Room for a roster of 10,000 validators.
 const MAX_JSON_BYTES: u64 = 8 << 20;
@@ -90,13 +88,43 @@ pub struct SuppliedIn {
 pub struct Patience {
     /// How long to wait for a verdict. The default is 2,000.
     timeout_ms: Option<u64>,
-    /// The block's slot, if that is known. It lets the node tell `expired` from `missing`.
+    /// The block's slot, or a later one. Without it the answer is never `expired`.
     slot: Option<u64>,
 }
 
 impl Patience {
     fn timeout(&self) -> Duration {
         Duration::from_millis(self.timeout_ms.unwrap_or(DEFAULT_GET_TIMEOUT_MS))
+    }
+
+    /// The read-only token's slot only chooses between *missing* and *expired*.
+    fn get(
+        &self,
+        root: Root,
+        client: &Connection,
+        evidence_patience: Option<Duration>,
+    ) -> BlockQuery {
+        let is_trusted = client.access() == Some(Access::Full);
+        BlockQuery { is_trusted, evidence_patience, ..BlockQuery::new(root, self.slot) }
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Place {
+    /// The block's slot. Without it, the latest header that this node has is meant.
+    slot: Option<u64>,
+    /// With `slot`: the block's proposer, in case several have published this root there.
+    #[param(value_type = Option<String>)]
+    proposer: Option<PublicKey>,
+}
+
+pub fn block_name(root: Root, slot: Option<u64>, proposer: Option<PublicKey>) -> Reply<BlockName> {
+    match (slot, proposer) {
+        (Some(slot), _) => Ok(BlockName::InSlot(root, slot, proposer)),
+        (None, None) => Ok(BlockName::Latest(root)),
+        (None, Some(_)) => Err(Failure::bad_request("give `slot` with `proposer`")),
     }
 }
 
@@ -377,11 +405,11 @@ pub async fn receive_json<T: DeserializeOwned>(
         (status = 200, body = [u8], content_type = "application/octet-stream"),
         (status = 206, body = [u8], content_type = "application/octet-stream", description = "The range that `Content-Range` names"),
         (status = 416, body = Problem, description = "The range begins after the block's end"),
-        (status = 404, body = Problem, description = "`missing`: no verdict in time; or `expired`: past retention"),
+        (status = 404, body = Problem, description = "`missing`: it has not arrived at this node in time; or `expired`: `slot` is past retention"),
         (status = 413, body = Problem, description = "`too_large`: the block is over this node's `max_block_bytes`, and too few validators vouch for it"),
         (status = 422, body = Problem, description = "Invalid: no block has this root"),
         (status = 429, body = Problem, description = "Too many requests are waiting"),
-        (status = 503, body = Problem, description = "The node or its disk did not answer in time; or `catching_up`: it cannot say yet"),
+        (status = 503, body = Problem, description = "The node or its disk did not answer in time; or `catching_up`: it cannot say yet, and `reason` says why"),
     )
 )]
 pub async fn block(
@@ -393,10 +421,8 @@ pub async fn block(
 ) -> Reply<Response> {
     let (query, Path(root)) = (query?, root?);
     let (node, downloads) = (&shared.node, &shared.quota(&client).downloads);
-    match node
-        .get_or_recall(root, naming(query.slot, &client), query.timeout(), RECALL_AFTER)
-        .await?
-    {
+    // The answer *invalid* has no evidence in it, and so waits for none.
+    match node.look_for(query.get(root, &client, Some(Duration::ZERO)), query.timeout()).await? {
         Outcome::Available(bytes) => {
             Ok(range::answer(&headers, root, downloads.send(bytes, client)?))
         }
@@ -413,21 +439,28 @@ pub async fn block(
 }
 
 /// Get a block's signed header
+///
+/// It is the latest that this node has for the root, unless `slot` selects one. Other nodes may have a later one.
 #[utoipa::path(
     get,
     path = "/v1/blocks/{root}/header",
-    params(("root" = String, Path)),
+    params(("root" = String, Path), Place),
     responses(
         (status = 200, body = Object),
-        (status = 404, body = Problem),
-        (status = 503, body = Problem, description = "The node has not caught up with its peers, or part of its disk is unread"),
+        (status = 404, body = Problem, description = "`missing`: this node has caught up, and no such header has arrived"),
+        (status = 503, body = Problem, description = "The node has not caught up (see `reason`), or part of its disk is unread"),
     )
 )]
-pub async fn header(State(node): State<Node>, root: InPath<Root>) -> Reply<Json<Header>> {
-    node.header(root?.0)
-        .await?
-        .map(Json)
-        .ok_or_else(|| Failure::missing("no slot's proposer has announced this root here"))
+pub async fn header(
+    State(node): State<Node>,
+    root: InPath<Root>,
+    place: InQuery<Place>,
+) -> Reply<Json<Header>> {
+    let Query(Place { slot, proposer }) = place?;
+    let header = node.header_by_name(block_name(root?.0, slot, proposer)?).await?;
+    header.map(Json).ok_or_else(|| {
+        Failure::missing("no such header has arrived at this node; ask again later, or ask another")
+    })
 }
 
 /// List the chunks that this node has acknowledged
@@ -474,11 +507,6 @@ pub async fn chunk(State(node): State<Node>, at: InPath<(Root, u32)>) -> Reply<J
     }))
 }
 
-/// The read-only token's slot only chooses between *missing* and *expired*.
-fn naming(slot: Option<u64>, client: &Connection) -> (Option<u64>, bool) {
-    (slot, client.access() == Some(Access::Full))
-}
-
 /// Get the evidence that a root is invalid
 ///
 /// `swell verify` checks it offline.
@@ -501,7 +529,7 @@ pub async fn evidence(
     let Path(root) = root?;
     let query = query?;
     let (node, downloads) = (&shared.node, &shared.quota(&client).downloads);
-    match node.look_for(root, naming(query.slot, &client), query.timeout()).await? {
+    match node.look_for(query.get(root, &client, None), query.timeout()).await? {
         Outcome::Invalid(Some(evidence)) => downloads.send(evidence.to_bytes(), client),
         Outcome::Invalid(None) if node.may_hold(root).await? => {
             Err(crate::Error::Unreadable.into())
@@ -571,12 +599,8 @@ pub async fn healthz(State(node): State<Node>) -> Reply<&'static str> {
     responses((status = 200, body = String), (status = 503, body = Problem))
 )]
 pub async fn readyz(State(node): State<Node>) -> Reply<&'static str> {
-    if node.is_ready().await? {
-        return Ok("ready\n");
-    }
-    let advice = "the node has too few peers, or is catching up; see swell status";
-    let advice = node.cause_of_unreadiness().await.unwrap_or(advice);
-    Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", advice))
+    node.readiness().await?.map_err(|reason| Failure::unavailable("not_ready", reason))?;
+    Ok("ready\n")
 }
 
 /// Metrics for Prometheus

@@ -6,11 +6,12 @@ use axum::extract::{Path, State};
 
 use super::failure::Failure;
 use super::model::Problem;
-use crate::handle::{Node, SlotBlocks};
+use crate::{Node, SlotBlocks};
 
 /// List a slot's proposers and blocks
 ///
-/// A block is listed once its header has arrived, so the list of a recent slot may still grow. It starts no fetch.
+/// A block is listed once this node has accepted its header, so the list may still grow. Every other proposer is in
+/// `unheard`, and may have a block elsewhere: no list says that a slot had none. It starts no fetch.
 #[utoipa::path(
     get,
     path = "/v1/slots/{slot}/blocks",
@@ -18,7 +19,7 @@ use crate::handle::{Node, SlotBlocks};
     responses(
         (status = 200, body = SlotBlocks),
         (status = 404, body = Problem, description = "`expired`: the slot is past retention"),
-        (status = 503, body = Problem, description = "The node has not caught up with its peers, or part of its disk is unread"),
+        (status = 503, body = Problem, description = "A proposer is unheard, and the node has not caught up (see `reason`) or part of its disk is unread"),
     )
 )]
 pub async fn slot_blocks(

@@ -12,7 +12,7 @@ use axum::{Extension, Json};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
-use swell_protocol::{PublicKey, PublishError};
+use swell_protocol::{ProposerError, PublicKey, PublishError};
 use tokio::sync::OwnedSemaphorePermit;
 use utoipa::IntoParams;
 
@@ -22,6 +22,7 @@ use super::failure::Failure;
 use super::memory::Budget;
 use super::model::{Problem, Published};
 use super::routes::{Client, InPath, InQuery, Reply, Wait, published};
+use crate::driver::Driver;
 use crate::error::Error;
 use crate::handle::{Node, StreamEnd, StreamPart, StreamReader};
 use crate::shed::Shed;
@@ -121,11 +122,11 @@ pub async fn read_stream(
     let timeout = Duration::from_millis(query.timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS));
     let proposer = query.proposer;
     // A refusal can have its status only before the answer begins.
-    shared
-        .node
-        .ask(move |driver| driver.sight_stream(slot, proposer, 0))
-        .await?
-        .map_err(Error::from)?;
+    let has_several =
+        move |it: &mut Driver| it.swarm().live().members().has_several_proposers(slot);
+    if proposer.is_none() && shared.node.ask(has_several).await? {
+        return Err(Error::from(ProposerError::Several(slot)).into());
+    }
     let answer = Answer {
         reader: None,
         slot,

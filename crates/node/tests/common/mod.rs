@@ -109,10 +109,10 @@ pub async fn eventually(mut holds: impl AsyncFnMut() -> bool) {
 
 /// The first that a node says of a header once it has caught up.
 pub async fn header_of(node: &Node, root: Root) -> Option<swell_node::Header> {
-    let mut said = Err(swell_node::Error::CatchingUp);
+    let mut said = Err(swell_node::Error::Stopped);
     eventually(async || {
         said = node.header(root).await;
-        !matches!(said, Err(swell_node::Error::CatchingUp))
+        !matches!(said, Err(swell_node::Error::CatchingUp(_)))
     })
     .await;
     said.unwrap()

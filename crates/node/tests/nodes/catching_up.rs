@@ -22,7 +22,7 @@ async fn a_node_calls_nothing_missing_until_it_has_heard_from_its_peers() {
     let first = cluster.builder(0).start().unwrap();
     assert!(first.get(NOTHING, MOMENT).await.is_err_and(|error| error.is_transient()));
     eventually(async || says_ask_again(&first).await).await;
-    assert!(matches!(first.header(NOTHING).await, Err(Error::CatchingUp)));
+    assert!(matches!(first.header(NOTHING).await, Err(Error::CatchingUp(_))));
     let _others = [1, 2, 3].map(|index| cluster.builder(index).start().unwrap());
     eventually(async || says_missing(&first).await).await;
     eventually(async || matches!(first.header(NOTHING).await, Ok(None))).await;

@@ -110,7 +110,7 @@ async fn expires_and_is_supplied(step: u64) {
     assert_everywhere(&nodes[2..], root, &bytes).await;
     // It has not been told the slot, so it may not know that there is no header.
     let header = nodes[2].header(root).await;
-    let is_absent = matches!(header, Ok(None) | Err(Error::CatchingUp))
+    let is_absent = matches!(header, Ok(None) | Err(Error::CatchingUp(_)))
         && nodes[2].explain(root).await.unwrap().iter().all(|it| it.block.slot.is_none())
         && nodes[2].explain_slot(0).await.unwrap().is_empty();
     assert!(is_absent, "a restart finds the block's own file again");

@@ -43,7 +43,7 @@ async fn an_emptied_node_judges_no_certificate_until_peers_have_named_its_set() 
     let start = |index| cluster.builder(index).slot(10).start().unwrap();
     let emptied = start(3);
     let verdict = emptied.verify_certificate(certificate.clone()).await;
-    assert!(matches!(verdict, Err(Error::CatchingUp)), "{verdict:?}");
+    assert!(matches!(verdict, Err(Error::CatchingUp(_))), "{verdict:?}");
 
     // The wait ends with one of the four still down.
     let _others = [1, 2].map(start);

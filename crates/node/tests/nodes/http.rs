@@ -11,7 +11,7 @@ use swell_codec::Commitment;
 use swell_node::http::Server;
 use swell_node::{Builder, Node, StartError};
 use swell_protocol::wire::Packet;
-use swell_protocol::{Answer, Engine, Input, Output, PeerId, Swarm, Time};
+use swell_protocol::{Answer, Engine, Input, Output, PeerId, Reply, Swarm, Time};
 use tokio::runtime::Runtime;
 use ureq::http::{Request, Response};
 
@@ -377,7 +377,9 @@ impl Engine for Hasty {
 
     fn poll_output(&mut self) -> Option<Output> {
         self.0.poll_output().map(|output| match output {
-            Output::Answer(root, _) => Output::Answer(root, Answer::Invalid(None)),
+            Output::Reply { id, reply: Reply::Verdict(root, _) } => {
+                Output::Reply { id, reply: Reply::Verdict(root, Answer::Invalid(None)) }
+            }
             output => output,
         })
     }

@@ -14,7 +14,7 @@ use swell_node::http::Server;
 use swell_node::{Answer, Builder, Clock, Node, Outcome, Root, Turns};
 use swell_protocol::custody::{self, DiskJob, DiskNews};
 use swell_protocol::wire::Packet;
-use swell_protocol::{Engine, Input, Output, PeerId, Swarm, Time};
+use swell_protocol::{Engine, Input, Output, PeerId, QueryId, Swarm, Time};
 use swell_store::{Directory, Disk, File, Lock};
 use tokio::task::JoinSet;
 
@@ -30,8 +30,8 @@ struct Controls {
     lock_lingers: AtomicBool,
     /// How many saves the protocol has asked for.
     saves: AtomicUsize,
-    /// Each root that the protocol was told to fetch, and for how long.
-    fetches: Mutex<Vec<(Root, Duration)>>,
+    /// The queries that the protocol has been given, and that have not been cancelled.
+    queries: Mutex<Vec<QueryId>>,
     /// For how long earlier processes are said to have kept each root.
     ages: Mutex<Vec<(Root, Duration)>>,
 }
@@ -58,9 +58,11 @@ struct Controlled<T>(T, Arc<Controls>);
 
 impl Engine for Controlled<Swarm> {
     fn handle(&mut self, now: Time, input: Input) {
-        if let Input::Custody(custody::Input::Fetch(root, until)) = input {
-            self.1.fetches.lock().unwrap().push((root, until - now));
+        if let Input::Query { id, .. } = input {
+            self.1.queries.lock().unwrap().push(id);
             hang_while(&self.1.network_hangs);
+        } else if let Input::Cancel(id) = input {
+            self.1.queries.lock().unwrap().retain(|it| *it != id);
         } else if let Input::Custody(custody::Input::Disk(DiskNews::Restored(entry))) = &input {
             let ages = entry.claims.iter().map(|&(_, age)| (entry.commitment.root(), age));
             self.1.ages.lock().unwrap().extend(ages);
@@ -272,20 +274,24 @@ async fn a_request_that_needs_memory_takes_a_supplys_before_that_of_a_publish() 
 }
 
 #[tokio::test]
-async fn a_fetch_is_a_short_lease_that_only_a_waiting_client_renews() {
+async fn a_get_that_is_dropped_or_not_polled_is_cancelled() {
     let Holder { node, controls, .. } = &holder().await;
-    let leases = |root| {
-        let fetches = controls.fetches.lock().unwrap();
-        assert!(fetches.iter().all(|(_, lease)| *lease <= Duration::from_secs(2)));
-        fetches.iter().filter(|(fetched, _)| *fetched == root).count()
-    };
-    for root in [absent(0), absent(1)] {
-        tokio::select! {
-            outcome = node.get(root, Duration::MAX) => panic!("{outcome:?}"),
-            () = eventually(async || leases(root) >= 3) => {}
-        }
+    let pending = || controls.queries.lock().unwrap().len();
+    tokio::select! {
+        outcome = node.get(absent(0), Duration::MAX) => panic!("{outcome:?}"),
+        () = eventually(async || pending() == 1) => {}
     }
-    assert!(leases(absent(0)) <= 4, "the abandoned get was renewed beside the other");
+    node.status().await.unwrap();
+    assert_eq!(pending(), 0, "the dropped get is still pending");
+
+    let bytes = block(2, 20_000);
+    let root = swell_codec::encode(bytes.clone()).unwrap().commitment().root();
+    let mut kept = std::pin::pin!(node.get(root, Duration::MAX));
+    assert!(kept.as_mut().now_or_never().is_none());
+    eventually(async || pending() == 1).await;
+    eventually(async || pending() == 0).await;
+    node.supply(bytes.clone()).await.unwrap();
+    assert!(kept.await.unwrap() == Outcome::Available(bytes));
 }
 
 #[tokio::test]

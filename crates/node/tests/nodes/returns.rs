@@ -139,7 +139,7 @@ async fn a_node_denies_nothing_while_a_set_from_before_its_first_is_retained() {
     ready(&nodes).await;
     let unknown = Root::from_bytes([1; 32]);
     let answer = nodes[4].header(unknown).await;
-    assert!(matches!(answer, Err(Error::CatchingUp)), "{answer:?}");
+    assert!(matches!(answer, Err(Error::CatchingUp(_))), "{answer:?}");
     for slot in 21..130 {
         advance(&nodes, slot).await;
     }
@@ -199,7 +199,7 @@ async fn a_node_that_lacks_the_outrun_set_of_a_leaver_calls_nothing_missing() {
     node.set_validators(sets[1].clone()).await.unwrap();
     node.ready().await.unwrap();
     let get = async || node.get(Root::from_bytes([1; 32]), Duration::from_millis(200)).await;
-    assert!(matches!(get().await, Err(Error::CatchingUp)), "the leaver may have it");
+    assert!(matches!(get().await, Err(Error::CatchingUp(_))), "the leaver may have it");
     assert!(node.status().await.unwrap().store.fault.unwrap().contains("set of slot 5"));
     node.set_validators(sets[0].clone()).await.unwrap();
     eventually(async || matches!(get().await, Ok(Outcome::Missing))).await;

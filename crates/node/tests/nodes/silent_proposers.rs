@@ -1,6 +1,6 @@
 //! What a reader is told of a slot whose proposer has not been heard.
 
-use swell_node::{Abandonment, Node, StreamEnd, StreamPart, StreamReader};
+use swell_node::{Node, StreamEnd, StreamPart, StreamReader};
 
 use crate::common::{Cluster, PATIENCE, advance};
 
@@ -18,7 +18,7 @@ async fn end(mut reader: StreamReader) -> StreamEnd {
 }
 
 #[tokio::test]
-async fn an_empty_slot_is_abandoned_only_once_its_proposer_has_passed_it() {
+async fn an_empty_slot_is_missing_and_its_proposer_unheard_wherever_that_is() {
     let cluster = Cluster::new(4);
     let nodes = cluster.start().await;
     for slot in 1..6 {
@@ -26,8 +26,12 @@ async fn an_empty_slot_is_abandoned_only_once_its_proposer_has_passed_it() {
     }
     assert_eq!(end_of(&nodes[3], 0).await, StreamEnd::Missing);
     advance(&nodes, 5).await;
-    let unfinished = StreamEnd::Abandoned { reason: Abandonment::Unfinished };
-    crate::common::eventually(async || end_of(&nodes[3], 0).await == unfinished).await;
+    for node in &nodes {
+        assert_eq!(end_of(node, 0).await, StreamEnd::Missing);
+        let list = node.slot_blocks(0).await.unwrap().unwrap();
+        assert!(list.blocks.is_empty() && list.knows_all_proposers);
+        assert_eq!(list.unheard, [cluster.validators[0].key]);
+    }
 }
 
 /// Ready validators whose chain names its proposers.
@@ -47,6 +51,8 @@ async fn a_slot_whose_proposer_was_never_named_is_missing() {
         advance(&nodes, slot).await;
     }
     assert_eq!(end_of(&nodes[3], 0).await, StreamEnd::Missing);
+    let list = nodes[3].slot_blocks(0).await.unwrap().unwrap();
+    assert!(list.proposers.is_empty() && !list.knows_all_proposers);
 }
 
 /// Only the first nodes enter slot 1, whose block the very first publishes. The last are down by then.
@@ -88,7 +94,7 @@ async fn a_round_that_dead_validators_may_have_certified_is_missing() {
 }
 
 #[tokio::test]
-async fn a_stream_whose_proposer_has_gone_is_abandoned_only_once_it_is_back() {
+async fn a_stream_whose_proposer_has_gone_is_missing_even_once_it_is_back() {
     let cluster = Cluster::new(4);
     let mut nodes = cluster.start().await;
     let (mut reader, mut writer) =
@@ -101,12 +107,11 @@ async fn a_stream_whose_proposer_has_gone_is_abandoned_only_once_it_is_back() {
     assert!(early.is_err(), "{early:?}");
     nodes[0] = cluster.builder(0).start().unwrap();
     advance(&nodes, 6).await;
-    assert_eq!(end(reader).await, StreamEnd::Abandoned { reason: Abandonment::Unfinished });
+    assert_eq!(end(reader).await, StreamEnd::Missing);
 }
 
 #[tokio::test]
-#[should_panic(expected = "it is not called abandoned")]
-async fn known_issue_dead_proposer_a_broken_stream_is_called_abandoned_without_its_proposer() {
+async fn a_dead_proposers_stream_ends_as_missing() {
     let cluster = Cluster::new(4);
     let nodes = cluster.start().await;
     let (mut reader, mut writer) =
@@ -115,11 +120,7 @@ async fn known_issue_dead_proposer_a_broken_stream_is_called_abandoned_without_i
     assert!(matches!(reader.next().await.unwrap(), StreamPart::Slice(_)));
     nodes[0].shutdown().await;
     advance(&nodes[1..], 5).await;
-    let end = reader.next().await.unwrap();
-    assert!(
-        matches!(end, StreamPart::End(StreamEnd::Abandoned { .. })),
-        "it is not called abandoned"
-    );
+    assert_eq!(end(reader).await, StreamEnd::Missing);
 }
 
 #[tokio::test]
@@ -135,12 +136,12 @@ async fn a_followers_reader_ends_on_a_chain_that_stands_just_past_its_slot() {
         advance(&nodes, slot).await;
     }
     for node in &nodes[3..] {
-        assert_eq!(end_of(node, 0).await, StreamEnd::Abandoned { reason: Abandonment::Unfinished });
+        assert_eq!(end_of(node, 0).await, StreamEnd::Missing);
     }
 }
 
 #[tokio::test]
-async fn a_restart_abandons_both_of_two_open_streams() {
+async fn a_restart_ends_both_of_two_open_streams() {
     let cluster = Cluster::new(4);
     let set = Cluster::set(0, &cluster.validators).taking(swell_node::Turns::Listed(vec![0]));
     let start = |it| cluster.builder_in(it, set.clone()).start().unwrap();
@@ -157,6 +158,6 @@ async fn a_restart_abandons_both_of_two_open_streams() {
     nodes[0] = start(0);
     advance(&nodes, 6).await;
     for (reader, _) in streams {
-        assert_eq!(end(reader).await, StreamEnd::Abandoned { reason: Abandonment::Unfinished });
+        assert_eq!(end(reader).await, StreamEnd::Missing);
     }
 }

@@ -131,9 +131,8 @@ async fn a_stream_that_is_out_of_turn_too_long_dropped_or_late_says_why() {
     // A stream with no bytes leaves its slot free.
     drop(nodes[0].open_stream(0).await.unwrap());
 
-    for (slot, reason) in
-        [(0, Abandonment::Withdrawn), (1, Abandonment::Withdrawn), (2, Abandonment::Unfinished)]
-    {
+    let withdrawn = StreamEnd::Abandoned { reason: Abandonment::Withdrawn };
+    for (slot, end) in [(0, withdrawn), (1, withdrawn), (2, StreamEnd::Missing)] {
         advance(&nodes, slot).await;
         let (proposer, mut readers) = (&nodes[slot as usize], readers(&nodes, slot));
         let mut writer = proposer.open_stream(slot).await.unwrap();
@@ -160,7 +159,7 @@ async fn a_stream_that_is_out_of_turn_too_long_dropped_or_late_says_why() {
                 assert_eq!(refusal(writer.finish().await.unwrap_err()), late);
             }
         }
-        assert_end(&mut readers, StreamEnd::Abandoned { reason }).await;
+        assert_end(&mut readers, end).await;
         assert!(proposer.publish(slot, "a start").await.is_err());
     }
 }
@@ -198,7 +197,7 @@ async fn a_restart_ends_its_own_stream_and_not_one_that_it_reads() {
     assert!(is_refused(nodes[1].open_stream(1).await.unwrap_err()));
     assert!(is_refused(nodes[1].publish(1, "a start").await.unwrap_err()));
     advance(&nodes, 4).await;
-    assert_end(&mut others, StreamEnd::Abandoned { reason: Abandonment::Unfinished }).await;
+    assert_end(&mut others, StreamEnd::Missing).await;
 }
 
 #[tokio::test]

@@ -117,7 +117,7 @@ async fn has_header(node: &Node, header: swell_protocol::Header) -> bool {
 /// Waits until all is read, and the node has a header of `root`.
 async fn wait_until_read(node: &Node, root: Root) {
     let has_header = async || match node.header(root).await {
-        Err(Error::Unreadable | Error::CatchingUp) => false,
+        Err(Error::Unreadable | Error::CatchingUp(_)) => false,
         header => header.unwrap().is_some(),
     };
     eventually(async || has_header().await && fault(node).await.is_none()).await;
@@ -776,7 +776,7 @@ async fn a_pin_hides_no_header_that_was_on_the_disk_before_it() {
         let nodes = [node, cluster.builder(1).start().unwrap()];
         advance(&nodes, 1).await;
         eventually(async || match nodes[0].header(signed.id().root).await {
-            Err(Error::CatchingUp) => false,
+            Err(Error::CatchingUp(_)) => false,
             header => {
                 assert_eq!(header.unwrap(), Some(signed), "{is_read_late}");
                 true

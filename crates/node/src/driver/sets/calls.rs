@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use swell_protocol::{Absence, Epoch, Input, Slot};
+use swell_protocol::{Epoch, Input, Slot};
 use swell_store::{Kept, Store};
 
 use super::{AHEAD, Found, Listing, MAX_SPARE_SEATS, Save, Source, State, read, weight};
@@ -55,20 +55,6 @@ impl Driver {
         (has_dropped || !is_open).then_some(has_dropped)
     }
 
-    /// Gives the reason to ask again if any retained slot's set is lacking. A block may then be there whose header cannot be checked.
-    pub fn check_retained_sets(&self) -> Result<(), Absence> {
-        let now = self.swarm().slot();
-        let retained = self.sets.terms.calendar.oldest(now)..=now;
-        let is_retained = |slots: &RangeInclusive<Slot>| retained.contains(slots.end());
-        if self.swarm().live().members().first_unknown_set().is_some() {
-            Err(Absence::CatchingUp)
-        } else if self.lacks_set(now) || self.lacked_slots().iter().any(is_retained) {
-            Err(Absence::Held)
-        } else {
-            Ok(())
-        }
-    }
-
     /// The first slot of the set that the chain has named for `slot`, if this node lacks it.
     fn missed_named_set(&self, slot: Slot) -> Option<Slot> {
         self.swarm().live().members().missed_named_set(slot)
@@ -94,11 +80,6 @@ impl Driver {
     pub fn is_set_disputed(&self) -> bool {
         let first_slot = self.sets.begun_by(self.swarm().slot());
         first_slot.is_some_and(|slot| self.sets.is_disputed(&self.addresses, slot))
-    }
-
-    /// True if the last set has ended, and no other has been given for the current slot.
-    pub fn has_set_ended(&self) -> bool {
-        self.swarm().live().members().has_set_ended(self.swarm().slot())
     }
 
     /// What to tell the operator, if anything is wrong with the sets.

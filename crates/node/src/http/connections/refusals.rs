@@ -86,7 +86,9 @@ fn explain(head: &[u8]) -> Option<Bytes> {
         StatusCode::BAD_REQUEST => "this is no HTTP request; check its path and headers".into(),
         _ => format!("the request's head is too long; send {MAX_HEAD_BYTES} bytes at most"),
     };
-    let body = serde_json::to_string(&Problem { error: "bad_request".into(), message }).ok()?;
+    let body =
+        serde_json::to_string(&Problem { reason: None, error: "bad_request".into(), message })
+            .ok()?;
     let headers = "connection: close\r\ncontent-type: application/json\r\ncontent-length";
     Some(format!("HTTP/1.1 {status}\r\n{headers}: {}\r\n\r\n{body}", body.len()).into())
 }

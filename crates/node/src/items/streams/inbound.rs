@@ -22,17 +22,6 @@ const BLOCKS_KEPT: u64 = 4;
 /// once nothing has come for this long.
 const PATIENCE: Duration = Duration::from_millis(250);
 
-/// What a reader can have next.
-#[derive(Clone, Debug)]
-pub enum Next {
-    /// The slice at its offset.
-    Slice(Bytes),
-    /// Nothing, since the proposer has abandoned the stream.
-    Abandoned,
-    /// Nothing yet.
-    Pending,
-}
-
 #[derive(Default)]
 enum Stage {
     #[default]
@@ -99,14 +88,10 @@ pub struct Inbound {
 
 /// What readers ask.
 impl Inbound {
-    /// What follows the first `offset` bytes of a stream.
-    pub fn next(&self, slot: Slot, proposer: PublicKey, offset: u64) -> Next {
-        let Some(arrival) = self.all.get(&(slot, proposer)) else { return Next::Pending };
-        match arrival.slices.get(&offset) {
-            _ if arrival.is_abandoned => Next::Abandoned,
-            Some(slice) => Next::Slice(slice.clone()),
-            None => Next::Pending,
-        }
+    /// The slice that follows the first `offset` bytes of a stream, unless that is withdrawn.
+    pub fn slice_at(&self, slot: Slot, proposer: PublicKey, offset: u64) -> Option<Bytes> {
+        let arrival = self.all.get(&(slot, proposer)).filter(|it| !it.is_abandoned)?;
+        arrival.slices.get(&offset).cloned()
     }
 
     /// A number that grows whenever a slice or a header comes.

@@ -21,7 +21,7 @@ use swell_protocol::{
 };
 use swell_recipe::slice::{self, Slices};
 
-pub use self::inbound::{Inbound, Next};
+pub use self::inbound::Inbound;
 pub use self::outbound::{Outbound, Tape};
 use super::Hint;
 use super::stock::encode;

@@ -1,0 +1,261 @@
+//! What a node knows at one instant, and why that may be too little: to be ready, or for a negative reply.
+
+use std::ops::RangeInclusive;
+
+use swell_codec::Root;
+use swell_types::{
+    Absence, BlockStatus, Header, Hindrance, Membership, PublicKey, Reason, Slot, Time, quorum,
+};
+
+use crate::BlockName;
+use crate::custody::Custody;
+use crate::live::Live;
+use crate::signing::Signer;
+
+/// What is wrong with the validator sets and the files, which only the driver sees.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Faults {
+    /// The slots whose validator set may be another than the one in use.
+    pub lacked_slots: Vec<RangeInclusive<Slot>>,
+    /// True if two sets were given for the current slot.
+    pub is_set_disputed: bool,
+    /// True if the disk refuses to read or write a file.
+    pub has_file_fault: bool,
+    /// True if the disk has not ended a job for seconds.
+    pub is_disk_stalled: bool,
+}
+
+/// A view of all of a node's parts that changes none of them.
+#[derive(Clone, Copy)]
+pub(crate) struct Knowledge<'a> {
+    pub now: Time,
+    pub live: &'a Live,
+    pub custody: &'a Custody,
+    pub signer: &'a Signer,
+    pub faults: &'a Faults,
+    pub is_follower: bool,
+}
+
+fn first<const N: usize>(causes: [(bool, Reason); N]) -> Option<Reason> {
+    causes.into_iter().find_map(|(applies, reason)| applies.then_some(reason))
+}
+
+impl<'a> Knowledge<'a> {
+    pub fn members(&self) -> &'a Membership {
+        self.live.members()
+    }
+
+    /// The one rule for readiness. Of several reasons it gives the one that causes the others: a node that has no
+    /// peers cannot fetch its custody or get its key granted, and to name those would send its operator astray.
+    pub fn readiness(&self) -> Result<(), Reason> {
+        let (keeper, members) = (self.custody.keeper(), self.members());
+        let custody = keeper.status();
+        let standby = self.standby().or(custody.draining.then_some(Reason::Draining));
+        if let Some(cause) = standby.or_else(|| self.disagreement()).or_else(|| self.disk_fault()) {
+            return Err(cause);
+        }
+        // Blocks that are certified beyond a cut have shares that this node does not hold.
+        let is_cut_off =
+            self.custody.view().is_partitioned && !self.is_follower && !quorum::is_own(members);
+        let symptom = first([
+            (keeper.is_paused(self.now), Reason::Paused),
+            (is_cut_off, Reason::NoQuorum),
+            (!self.is_caught_up(), Reason::ReadingLists),
+            (custody.refilling && custody.to_fetch == 0, Reason::ReadingLists),
+            (custody.refilling, Reason::Refilling),
+            (!self.live.has_sources(), Reason::FewProviders),
+        ]);
+        let unsigning = || {
+            let hindrance = || self.signer.hindrance(self.now, members);
+            (!self.is_follower && !self.signer.is_ready(self.now, members))
+                .then(|| Reason::Signing(hindrance().unwrap_or(Hindrance::Asking)))
+        };
+        match symptom.or_else(unsigning) {
+            Some(symptom) => Err(self.isolation().unwrap_or(symptom)),
+            None => Ok(()),
+        }
+    }
+
+    /// Why a node that may have missed blocks is in that state.
+    pub fn cause_of_doubt(&self) -> Reason {
+        let left = self.custody.view().has_left.then_some(Reason::LeftSet);
+        let cause = left.or_else(|| self.standby()).or_else(|| self.disagreement());
+        cause.or_else(|| self.isolation()).unwrap_or(Reason::ReadingLists)
+    }
+
+    fn standby(&self) -> Option<Reason> {
+        let hindrance = || self.signer.hindrance(self.now, self.members());
+        let reason = || Reason::Signing(hindrance().unwrap_or(Hindrance::Standby));
+        self.signer.is_standby(self.now).then(reason)
+    }
+
+    /// How this node's slot, validator set or settings differ from the network's.
+    fn disagreement(&self) -> Option<Reason> {
+        let (view, members) = (self.custody.view(), self.members());
+        first([
+            (self.faults.is_set_disputed, Reason::SetDisputed),
+            (members.has_set_ended(members.slot()), Reason::SetEnded),
+            (view.rosters.outvoted, Reason::Outvoted),
+            (self.lacks_set(members.slot()), Reason::LacksSet),
+            (view.rosters.outvoted_on_settings, Reason::OtherSettings),
+            (view.is_behind(members), Reason::Behind),
+        ])
+    }
+
+    fn disk_fault(&self) -> Option<Reason> {
+        let keeper = self.custody.keeper();
+        first([
+            (keeper.is_disk_failing(self.now), Reason::DiskFailing),
+            (self.faults.has_file_fault, Reason::FileFault),
+            (keeper.is_disk_slow(self.now) || self.faults.is_disk_stalled, Reason::DiskSlow),
+        ])
+    }
+
+    /// Why this node does not hear the network.
+    fn isolation(&self) -> Option<Reason> {
+        let (view, members) = (self.custody.view(), self.members());
+        let is_ahead = view.least.is_some() && view.proven < *members.live_slots().start();
+        first([
+            (self.custody.keeper().is_paused(self.now), Reason::Paused),
+            (view.has_left, Reason::LeftSet),
+            (self.is_follower && !self.live.has_sources(), Reason::NoUpstream),
+            (
+                !self.is_follower && view.is_partitioned && !quorum::is_own(members),
+                Reason::NoQuorum,
+            ),
+            (is_ahead && !self.is_caught_up(), Reason::Ahead),
+            (self.is_follower && view.is_partitioned, Reason::UpstreamNotReady),
+        ])
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        self.custody.view().is_caught_up(self.members())
+    }
+
+    /// True if this node has caught up and hears its peers, so that a round trip can end its doubts.
+    pub fn has_quorum(&self) -> bool {
+        self.is_caught_up() && !self.custody.view().is_partitioned
+    }
+
+    /// True if the set in use for `slot` may not be the one that this node, or an honest peer, was given for it.
+    pub fn lacks_set(&self, slot: Slot) -> bool {
+        let members = self.members();
+        self.faults.lacked_slots.iter().any(|slots| slots.contains(&slot))
+            || members.is_in_unknown_set(slot)
+            || (members.epoch_of(slot).is_some() && !members.has_set(slot))
+    }
+
+    /// Without a retained slot's set, a true header of that slot seems to be signed by the wrong key.
+    fn has_retained_sets(&self) -> Result<(), Reason> {
+        let members = self.members();
+        let is_retained = |slots: &RangeInclusive<Slot>| {
+            *slots.start() <= members.slot() && *slots.end() >= members.oldest_slot()
+        };
+        match members.first_unknown_set().is_some()
+            || self.lacks_set(members.slot())
+            || self.faults.lacked_slots.iter().any(is_retained)
+        {
+            true => Err(self.disagreement().unwrap_or(Reason::LacksSet)),
+            false => Ok(()),
+        }
+    }
+
+    /// Fails if this node may have missed headers, or has yet to read lists for a question of this time.
+    pub fn has_read_lists(&self, asked_at: Time) -> Result<(), Reason> {
+        self.custody
+            .knows_headers(self.now, self.members(), Slot::MAX)
+            .map_err(|it| self.explain(it))?;
+        if self.needs_lists(asked_at) { Err(Reason::ReadingLists) } else { Ok(()) }
+    }
+
+    /// True if this node hears of blocks only from lists, and has read none since this time.
+    pub fn needs_lists(&self, asked_at: Time) -> bool {
+        self.custody.needs_check(self.now, self.members(), asked_at)
+    }
+
+    /// Fails unless this node may say that it lacks a header of this slot, or of any.
+    pub fn may_lack_header(&self, slot: Option<Slot>, asked_at: Time) -> Result<(), Reason> {
+        self.has_retained_sets()?;
+        self.has_read_lists(asked_at)?;
+        let judged = slot.map(|slot| self.custody.knows_headers(self.now, self.members(), slot));
+        judged.unwrap_or(Ok(())).map_err(|_| Reason::UnjudgedHeader)
+    }
+
+    fn explain(&self, absence: Absence) -> Reason {
+        if absence == Absence::Held { Reason::Unreadable } else { self.cause_of_doubt() }
+    }
+
+    /// What to say of a block that has not come to a client who has waited since `since`.
+    pub fn absence(&self, root: Root, slot: Option<Slot>, since: Time) -> Result<Absence, Reason> {
+        if self.live.has_gathered(root) {
+            return Err(Reason::Unreadable);
+        }
+        let absence = self.custody.absence(self.members(), root, slot, since..self.now);
+        if absence != Absence::Held {
+            self.has_retained_sets()?;
+        }
+        let is_deaf = self.signer.is_standby(self.now) || self.custody.keeper().is_paused(self.now);
+        match absence {
+            Absence::Held | Absence::CatchingUp => Err(self.explain(absence)),
+            Absence::Missing if is_deaf => Err(self.cause_of_doubt()),
+            absence => Ok(absence),
+        }
+    }
+
+    /// A block's header. It is `None` only if this node may say that it lacks it.
+    pub fn header(&self, name: BlockName, asked_at: Time) -> Result<Option<Header>, Reason> {
+        let members = self.members();
+        let (header, slot) = match name {
+            BlockName::Latest(root) => {
+                let latest = self.custody.header(self.now, members, root).map_err(|_| {
+                    self.may_lack_header(None, asked_at).err().unwrap_or(Reason::UnjudgedHeader)
+                });
+                (latest?, None)
+            }
+            BlockName::InSlot(root, slot, proposer) => {
+                (self.header_in(slot, Some(root), proposer), Some(slot))
+            }
+        };
+        if header.is_none() {
+            self.may_lack_header(slot, asked_at)?;
+        }
+        Ok(header)
+    }
+
+    /// The accepted headers of a slot, but for those whose signer a later validator set has deprived of it.
+    fn rows(
+        &self,
+        root: Option<Root>,
+        slot: Slot,
+    ) -> impl Iterator<Item = (Header, BlockStatus)> + use<'a> {
+        let members = self.members();
+        let rows = self.custody.keeper().blocks(root, Some(slot), usize::MAX, members);
+        let rows = rows.into_iter().filter_map(|(header, row)| Some((header?, row)));
+        rows.filter(move |(header, _)| members.has_slot(slot, &header.proposer) != Some(false))
+    }
+
+    /// A slot's header with this root or with any, from this proposer or from any.
+    pub fn header_in(
+        &self,
+        slot: Slot,
+        root: Option<Root>,
+        proposer: Option<PublicKey>,
+    ) -> Option<Header> {
+        self.rows(root, slot)
+            .map(|it| it.0)
+            .find(|it| proposer.is_none_or(|key| key == it.proposer))
+    }
+
+    /// A slot's blocks, sorted by proposer and root.
+    pub fn blocks(&self, slot: Slot) -> Vec<BlockStatus> {
+        let mut blocks = Vec::from_iter(self.rows(None, slot).map(|it| it.1));
+        blocks.iter_mut().for_each(|block| self.live.complete(block));
+        blocks.sort_by_key(BlockStatus::id);
+        blocks
+    }
+
+    /// True if the term of every block of a slot is over. `has_lists` says that this node has missed no header.
+    pub fn is_slot_expired(&self, slot: Slot, has_lists: bool) -> bool {
+        self.custody.is_slot_expired(self.now, self.members(), slot, has_lists)
+    }
+}
