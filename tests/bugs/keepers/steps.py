@@ -8,7 +8,6 @@ sys.path.append(str(Path(__file__).resolve().parent.parent / "drains"))
 sys.path.append(str(Path(__file__).resolve().parent.parent / "procedures"))
 
 from network import run
-
 from rig import Network, conclude, drains, until, walk
 
 __all__ = ["Network", "certify", "conclude", "drains", "run", "until", "walk"]

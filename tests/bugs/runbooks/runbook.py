@@ -9,7 +9,6 @@ sys.path += [
 
 import disks
 from network import PORT, run
-
 from rig import Network, add_spare, conclude, drains, stands_by, until, walk
 
 __all__ = [

@@ -17,9 +17,8 @@ import sys
 from pathlib import Path
 
 from blake3 import blake3
-from hosts import REPOSITORY, SWELL, Rig, isolate, now, read_body, read_head, sh, sleep, until
-
 from check import chunk_is_proven, proposers
+from hosts import REPOSITORY, SWELL, Rig, isolate, now, read_body, read_head, sh, sleep, until
 
 
 class Settings:
