@@ -6,7 +6,7 @@
 //! A pin is *recorded* once most of the current set's keepers have acknowledged it, since an emptied node
 //! reads half of them. A small set links to every keeper that is up, so there all live keepers are enough too.
 //! Keepers may be down or have full disks for good. So after a time readiness makes do with fewer, but never with none.
-//! With no live keeper a supply fails, since nothing outside this disk would ever show that it was confirmed.
+//! A supply that no keeper has synced fails, since nothing outside this disk would ever show that it was confirmed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,8 +23,8 @@ use crate::cx::Cx;
 const SEND_AGAIN: Duration = Duration::from_secs(2);
 const REWIND_EVERY: Duration = Duration::from_secs(30);
 const AUDIT_EVERY: Duration = Duration::from_secs(5);
-/// Supplies stop waiting for live keepers that have recorded nothing for this long. After twice that,
-/// readiness makes do with [fewer keepers](Outbox::have_several).
+/// Supplies make do with one keeper if the others have recorded nothing for this long, and fail if they have had none
+/// for as long. After twice that, readiness makes do with [fewer keepers](Outbox::have_several).
 const PATIENCE: Duration = Duration::from_secs(5);
 /// The number of keepers that get a record whose reach is [`Reach::Few`].
 const FEW_KEEPERS: usize = 4;
@@ -44,7 +44,7 @@ pub struct Held {
     pub since: Time,
     /// With few keepers, only this node's own block waits for them, since it may not have left.
     pub is_own_block: bool,
-    /// True if the supply succeeds even with no live keeper.
+    /// True if the supply succeeds even if no keeper has its record.
     pub needs_no_keeper: bool,
 }
 
@@ -172,12 +172,13 @@ impl Outbox {
     }
 
     /// Ends the waits for pins that are recorded, and all waits if live keepers stay silent.
-    /// With no live keeper, supplies fail after a time. Their pins stay, so readiness waits for the keepers.
+    /// Supplies that no keeper has recorded fail after a time. Their pins stay, so readiness waits for the keepers.
     pub fn settle(&mut self, cx: &mut Cx) {
         let current = &self.keepers[..self.current];
         let mut numbers = Vec::from_iter(current.iter().map(|it| it.acknowledged));
         numbers.sort_unstable();
         let by_most = numbers.iter().rev().nth(current.len() / 2).copied();
+        let by_any = numbers.last().copied();
         let by_live =
             current.iter().filter(|it| cx.is_live(it.peer)).map(|it| it.acknowledged).min();
         let recorded = by_most.max(by_live.filter(|_| !quorum::is_large(cx.quorum.epoch())));
@@ -202,10 +203,13 @@ impl Outbox {
         let mut to_widen = Vec::new();
         self.supplies.retain(|&root, held| {
             let needs_keeper = !held.needs_no_keeper && (held.is_own_block || !has_few(root));
+            // A block with few keepers has been published, so a linked peer's list would bring it back.
+            let lacks_keeper = needs_keeper
+                && (is_cut_off || (!has_few(root) && self.numbers.get(&root).copied() > by_any));
             let has_hope = match self.cut_off_since {
                 Some(since) => needs_keeper && cx.now - since.min(held.since) < PATIENCE,
                 None if has_few(root) => held.is_own_block && cx.now - held.since < PATIENCE,
-                None => waited < PATIENCE,
+                None => waited < PATIENCE || (lacks_keeper && cx.now - held.since < PATIENCE),
             };
             match is_unrecorded(root) {
                 true if has_hope => return true,
@@ -216,7 +220,7 @@ impl Outbox {
                 }
                 _ => {}
             }
-            let has_failed = is_cut_off && needs_keeper && is_unrecorded(root);
+            let has_failed = lacks_keeper && is_unrecorded(root);
             cx.outputs.push_back(Output::Recorded(root, !has_failed));
             false
         });

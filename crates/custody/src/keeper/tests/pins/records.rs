@@ -117,6 +117,26 @@ fn a_node_is_not_ready_until_keepers_have_its_records_on_their_disks() {
 }
 
 #[test]
+fn a_supply_fails_unless_some_keeper_has_synced_its_record() {
+    for count in [2, 4, 140] {
+        let mut net = Net::new(count, 0, by_default);
+        (1..count).for_each(|keeper| net.nodes[keeper].disk.is_full = true);
+        let first = supplied(&mut net, [0]);
+        net.run(6);
+        let second = supplied(&mut net, [0]);
+        assert_eq!(net.nodes[0].unrecorded, [first], "{count}");
+        net.run(6);
+        assert_eq!(net.nodes[0].unrecorded, [first, second], "{count}");
+        assert!(net.nodes[0].recorded.is_empty());
+
+        let keeper = crate::pins::keepers(&net.epoch, net.config(0).key.public())[0];
+        net.nodes[keeper.index()].disk.is_full = false;
+        let third = supplied(&mut net, [0]);
+        assert!(net.run_until(6, |net| net.nodes[0].recorded == [third]), "{count}");
+    }
+}
+
+#[test]
 fn a_full_keeper_drops_no_record_that_it_has_acknowledged() {
     let mut net = Net::new(2, 0, by_default);
     let first = supplied(&mut net, [0, 1]);
