@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use swell_codec::{Pieces, Root};
+use swell_types::wire::repair::Slots;
 use swell_types::{ClaimKey, DiskError, IndexSet, PinRecord, PublicKey, Restored, Save, Slot};
 
 /// Work for the disk. Jobs that write must be carried out in order.
@@ -26,6 +27,8 @@ pub enum DiskJob {
     DeletedBefore(Slot),
     /// Note the slot in which this disk began empty, or that it has recovered. This needs no sync.
     Emptied(Option<Slot>),
+    /// Note which former validators the next process must admit. This needs no sync.
+    Admitting(Admitting),
     /// Keep these records of other validators' pins, each with its owner.
     Pins {
         /// The records.
@@ -62,6 +65,15 @@ impl Promise {
     }
 }
 
+/// What a process knew of the supplies that former validators may owe.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Admitting {
+    /// The heights for which it kept a block. A later process with fewer learns that the retention has been lowered.
+    pub heights: u64,
+    /// The slots through which supplies from an earlier, longer retention can last.
+    pub prolonged: Slots,
+}
+
 /// What the disk has done or found.
 #[derive(Clone, Debug)]
 pub enum DiskNews {
@@ -78,6 +90,8 @@ pub enum DiskNews {
     DeletedBefore(Slot),
     /// The last [`DiskJob::Emptied`] of an earlier process, if it had a slot.
     Emptied(Slot),
+    /// Follows [`Reached`](Self::Reached): the last [`DiskJob::Admitting`] of an earlier process, or the default.
+    Admitting(Admitting),
     /// The records that [`DiskJob::Pins`] has left in the directory, oldest first.
     Pins(Vec<(PublicKey, PinRecord)>),
     /// The outcome of a [`DiskJob::Pins`] that appends.

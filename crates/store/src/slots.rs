@@ -6,6 +6,8 @@
 use std::io;
 
 use swell_protocol::Slot;
+use swell_protocol::custody::Admitting;
+use swell_protocol::wire::repair;
 
 use crate::disk::Disk;
 use crate::format3;
@@ -19,23 +21,31 @@ pub(crate) struct Slots {
     pub reached: Slot,
     /// The slot after that of the latest published block that has been deleted.
     pub deleted_before: Slot,
-    /// The slot in which the directory began empty, until the node has recovered. Only then is the file this long.
+    /// The slot in which the directory began empty, until the node has recovered.
     pub emptied_in: Option<Slot>,
+    pub admitting: Admitting,
 }
+
+/// The first three fields, with which the frame of format 5 begins too.
+type Head = ((Option<Slot>, Slot), Slot);
+/// The other two.
+type Tail = (Option<Slot>, (u64, repair::Slots));
 
 impl Slots {
     pub fn read(disk: &dyn Disk, seal: &Seal) -> io::Result<Self> {
-        let found = match NOTE.read::<(((Option<Slot>, Slot), Slot), Slot)>(disk, seal)? {
-            Some((slots, emptied_in)) => Some((slots, Some(emptied_in))),
-            None => NOTE.read(disk, seal)?.map(|slots| (slots, None)),
+        let found = match NOTE.read::<(Head, Tail)>(disk, seal)? {
+            // Format 5 ends after the head, or with the bare slot in which the directory began empty.
+            None => match NOTE.read::<(Head, Slot)>(disk, seal)? {
+                Some((head, emptied_in)) => Some((head, (Some(emptied_in), Default::default()))),
+                None => NOTE.read(disk, seal)?.map(|head| (head, Tail::default())),
+            },
+            found => found,
         };
-        if let Some((((told, reached), deleted_before), emptied_in)) = found {
-            return Ok(Self {
-                told,
-                reached: told.unwrap_or(0).max(reached),
-                deleted_before,
-                emptied_in,
-            });
+        if let Some((((told, reached), deleted_before), (emptied_in, (heights, prolonged)))) = found
+        {
+            let (reached, admitting) =
+                (told.unwrap_or(0).max(reached), Admitting { heights, prolonged });
+            return Ok(Self { told, reached, deleted_before, emptied_in, admitting });
         }
         // Earlier formats have only the first two, or the first.
         let (told, reached) = match NOTE.read(disk, seal)? {
@@ -46,10 +56,8 @@ impl Slots {
     }
 
     pub fn write(self, disk: &dyn Disk, seal: &Seal) -> io::Result<()> {
-        let slots = ((self.told, self.reached), self.deleted_before);
-        match self.emptied_in {
-            Some(slot) => NOTE.write(disk, seal, &(slots, slot)),
-            None => NOTE.write(disk, seal, &slots),
-        }
+        let head = ((self.told, self.reached), self.deleted_before);
+        let tail = (self.emptied_in, (self.admitting.heights, self.admitting.prolonged));
+        NOTE.write::<(Head, Tail)>(disk, seal, &(head, tail))
     }
 }

@@ -3,8 +3,10 @@
 //! That takes a set which has this node, and does not expire sooner. A node that lacks the set in force, as while its
 //! chain replays, asks its peers whether it is a member.
 //!
-//! A leaver may owe pins for longer than the present retention, and is admitted while its keepers' records show that.
-//! Its own word cannot count, so the keepers tell each other how far such records reach, for the sake of new disks.
+//! A leaver may owe pins for longer than the present retention, so a set is admitted for the retention under which it
+//! was in force. Each disk notes its retention, and so a start with a lower one knows through which slots earlier pins
+//! can last. A keeper's records can show later ones. The leaver's own word cannot count, so validators tell each other
+//! of these slots, and new disks store what an honest one has told them.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -17,6 +19,7 @@ use swell_types::{Config, IndexSet, PeerId, Slot, Time};
 use super::handover::lacks_set_of;
 use super::{Keeper, SupplyError, validator_key};
 use crate::cx::Cx;
+use crate::{Admitting, DiskJob};
 
 /// An answer is for the last live slot, so it outlasts this pause.
 const ASK_EVERY: Duration = Duration::from_secs(1);
@@ -26,12 +29,36 @@ pub(super) struct Admission {
     /// The slot in whose set each linked peer has last said that it has this node.
     member_in: BTreeMap<PeerId, Slot>,
     ask_at: Time,
-    /// The slots through which pins from a longer retention last, by each peer's word, and by an honest one's.
+    /// The slots through which pins from a longer retention last, by each peer's word.
     prolonged: BTreeMap<PeerId, Slots>,
+    /// Those slots by an honest peer's word, or by this disk's.
     vouched: Slots,
+    /// What the disk has, once it has said so.
+    stored: Option<Admitting>,
     witness_at: Time,
     /// This node's own word, as every link has been told it.
     told: Slots,
+}
+
+impl Admission {
+    /// The disk has given the note of an earlier process, which had `reached` this slot.
+    pub fn on_stored(&mut self, cx: &Cx, stored: Admitting, reached: Slot) {
+        let calendar = cx.members.calendar();
+        self.vouched = self.vouched.join(stored.prolonged);
+        if stored.heights > calendar.kept() {
+            let end = calendar.after(reached, stored.heights + calendar.leeway + 1);
+            let start = calendar.before(reached, stored.heights);
+            self.vouched = self.vouched.join(Slots { start, end });
+        }
+        self.stored = Some(stored);
+    }
+
+    fn store(&mut self, cx: &mut Cx) {
+        let note = Admitting { heights: cx.members.calendar().kept(), prolonged: self.vouched };
+        if self.stored.as_mut().is_some_and(|stored| std::mem::replace(stored, note) != note) {
+            cx.disk(DiskJob::Admitting(note));
+        }
+    }
 }
 
 /// The earliest slot whose set outlasts the promise for a block of `slot`.
@@ -110,6 +137,7 @@ impl Keeper {
             state.witness_at = cx.now + ASK_EVERY;
             self.records.witness(cx.now, state.vouched, &self.ledger.retention);
         }
+        state.store(cx);
         // A word that reaches further than this one does no harm.
         if state.told.join(slots) != state.told || slots.is_empty() {
             state.told = slots;
@@ -136,6 +164,7 @@ impl Keeper {
         let end = quorum::honest_max(epoch, words().map(|(&peer, it)| (peer, it.end)));
         if let Some((Reverse(start), end)) = start.zip(end) {
             state.vouched = state.vouched.join(Slots { start, end });
+            state.store(cx);
             self.keep_sets(cx);
         }
     }

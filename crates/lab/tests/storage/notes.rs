@@ -85,6 +85,16 @@ fn an_emptied_disk_says_so_until_it_has_recovered() {
     }
 }
 
+#[test]
+fn the_next_process_learns_which_former_validators_to_admit() {
+    let disk = MemoryDisk::default();
+    let prolonged = swell_protocol::wire::repair::Slots { start: 3, end: 2000 };
+    let note = swell_protocol::custody::Admitting { heights: 104, prolonged };
+    open(&disk).perform(DiskJob::Admitting(note));
+    open(&disk).perform(DiskJob::Reached(90));
+    assert_eq!(open(&disk).heard().admitting, note);
+}
+
 /// Cuts the power after each change that `work` makes to `before`. Gives `check` its result and the next start.
 fn cut_everywhere<T>(
     before: &MemoryDisk,

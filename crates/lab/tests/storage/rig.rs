@@ -32,6 +32,7 @@ pub struct Heard {
     pub pins: Vec<(PublicKey, PinRecord)>,
     pub emptied_in: Option<u64>,
     pub reached: Slot,
+    pub admitting: custody::Admitting,
     pub draining: Option<Result<bool, DiskError>>,
     now: Time,
     last_id: u64,
@@ -78,6 +79,7 @@ impl Heard {
             DiskNews::Tombstones(roots) => self.tombstones = roots,
             DiskNews::DeletedBefore(_) => {}
             DiskNews::Emptied(slot) => self.emptied_in = Some(slot),
+            DiskNews::Admitting(note) => self.admitting = note,
             DiskNews::Reached(slot) => self.reached = slot,
             DiskNews::Pins(records) => self.pins.extend(records),
             DiskNews::PinsSaved(outcome) => self.are_pins_saved = outcome.is_ok(),

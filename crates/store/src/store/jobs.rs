@@ -85,6 +85,10 @@ impl Store {
                 locked(&self.hints).slots.emptied_in = slot;
                 return Some(Queue::Write);
             }
+            DiskJob::Admitting(note) => {
+                locked(&self.hints).slots.admitting = note;
+                return Some(Queue::Write);
+            }
             DiskJob::Reached(slot) => {
                 let mut hints = locked(&self.hints);
                 hints.slots.reached = slot.max(hints.unreported_slot);

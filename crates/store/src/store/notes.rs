@@ -121,11 +121,12 @@ impl Store {
         let reached = hints.slots.reached.max(found.reached);
         let deleted_before = hints.slots.deleted_before.max(found.deleted_before);
         let emptied_in = hints.slots.emptied_in.or(found.emptied_in);
-        hints.slots =
-            Slots { told: hints.slots.told.or(found.told), deleted_before, reached, emptied_in };
+        let told = hints.slots.told.or(found.told);
+        hints.slots = Slots { told, deleted_before, reached, emptied_in, ..found };
         hints.unreported_slot = reached;
         drop(hints);
         self.announce(DiskNews::Reached(reached));
+        self.announce(DiskNews::Admitting(found.admitting));
         if let Some(slot) = found.emptied_in {
             self.announce(DiskNews::Emptied(slot));
         }

@@ -11,7 +11,7 @@ use swell_types::wire::repair::Repair;
 use swell_types::wire::{Control, Spare};
 use swell_types::*;
 
-use crate::{Custody, DiskJob, DiskNews, Input, Keeper, Listing, Output, SupplyError};
+use crate::{Admitting, Custody, DiskJob, DiskNews, Input, Keeper, Listing, Output, SupplyError};
 
 const TICK: Duration = Duration::from_millis(250);
 /// Each node keeps links to so many neighbours on either side. It must dial the others.
@@ -31,6 +31,7 @@ pub struct Disk {
     running_time: Duration,
     reached: Slot,
     emptied_in: Option<Slot>,
+    admitting: Admitting,
     is_draining: bool,
     pub is_full: bool,
     /// The roots whose first chunk is damaged, which only a read shows.
@@ -193,6 +194,7 @@ impl Net {
         self.sets[1..].iter().for_each(|set| _ = members.add_epoch(set));
         self.nodes[node].process = Some((Custody::new(config, &members, self.now), members));
         self.disk_says(node, DiskNews::Reached(disk.reached));
+        self.disk_says(node, DiskNews::Admitting(disk.admitting));
         disk.emptied_in.into_iter().for_each(|it| self.disk_says(node, DiskNews::Emptied(it)));
         self.disk_says(node, DiskNews::Draining(Ok(disk.is_draining)));
         self.disk_says(node, DiskNews::Tombstones(disk.tombstones));
@@ -627,6 +629,7 @@ impl Net {
                 DiskNews::Draining(Ok(is_draining))
             }
             DiskJob::Emptied(slot) => return disk.emptied_in = slot,
+            DiskJob::Admitting(note) => return disk.admitting = note,
             DiskJob::Reached(slot) => return disk.reached = slot,
             DiskJob::Pins { records, is_all: true } => return disk.pins = records,
             DiskJob::Pins { .. } if disk.is_full => DiskNews::PinsSaved(Err(DiskError)),

@@ -19,8 +19,8 @@ pub fn lower(net: &mut Net, configure: fn(&mut Config)) {
     let promise = net.keeper(0).promise();
     net.run(10);
     net.configure = configure;
-    (0..4).for_each(|node| net.stop(node));
-    for node in 0..4 {
+    (0..net.nodes.len()).for_each(|node| net.stop(node));
+    for node in 0..net.nodes.len() {
         net.start_untold(node);
         for (root, (_, claims)) in net.nodes[node].disk.roots.clone() {
             let claims = claims.keys().map(|&key| (key, promise, Duration::ZERO)).collect();
@@ -280,10 +280,8 @@ fn a_block_comes_back_if_its_term_is_shown_only_after_it_was_deleted() {
     assert!(net.run_until(60, |net| lists(net, 1, root)) && keeps_long(&net, 1, root));
 }
 
-/// The peers' word is only in memory until the leaver has sent its records again.
 #[test]
-#[should_panic(expected = "nothing shows that the leaver owes a block")]
-fn known_issue_k18_disks_that_are_replaced_while_a_leaver_is_down_admit_it_after_a_restart() {
+fn disks_that_are_replaced_while_a_leaver_is_down_admit_it_after_a_restart() {
     let mut net = Net::new(4, 0, long);
     net.replace_sets(&[(0, 0..4), (20, 0..3)], false);
     supplied(&mut net, [3]);
@@ -298,6 +296,38 @@ fn known_issue_k18_disks_that_are_replaced_while_a_leaver_is_down_admit_it_after
     (0..3).for_each(|node| net.start(node));
     net.run(30);
     assert!(net.nodes[0].admits_from.is_some(), "nothing shows that the leaver owes a block");
+    live(&mut net, 1790);
+    assert!(net.nodes[..3].iter().all(|node| node.admits_from == Some(0)));
+    live(&mut net, 250);
+    assert!(net.nodes[..3].iter().all(|node| node.admits_from.is_none()));
+}
+
+#[test]
+fn a_leaver_is_admitted_however_little_stake_its_keepers_have() {
+    let mut net = Net::new(110, 0, long);
+    net.replace_sets(&[(0, 0..110), (20, 0..109)], false);
+    supplied(&mut net, [109]);
+    lower(&mut net, only_slots_count);
+    net.advance(200);
+    net.run(10);
+    net.wipe(0);
+    net.wait_until_ready(0);
+    assert!(net.nodes.iter().all(|node| node.admits_from == Some(0)));
+}
+
+#[test]
+fn a_leaver_is_admitted_for_a_supply_that_got_its_slot_long_after_its_set() {
+    let mut net = Net::new(4, 0, long);
+    net.replace_sets(&[(0, 0..4), (20, 0..3)], false);
+    net.cut(3);
+    let root = supplied(&mut net, [3]);
+    net.advance(50);
+    net.nodes[3].is_cut_off = false;
+    net.run(20);
+    assert_eq!(net.listing(3, root).unwrap().slot, Some(51));
+    lower(&mut net, only_slots_count);
+    live(&mut net, 200);
+    assert!(net.nodes.iter().all(|node| node.admits_from.is_some_and(|slot| slot < 20)));
 }
 
 #[test]
