@@ -1,17 +1,45 @@
-"""The checker of the rig's record. It shares no code with Swell. README.md lists its checks."""
+"""The checker of the rig's record. It shares no code with Swell. README.md lists its checks.
 
-from .checks import CHECKS
-from .history import Finding, History
+A check takes the `History` of a record, and yields each entry that breaks its promise, with what is
+wrong. It excuses a node only for a fault that the record shows.
+"""
 
-__all__ = ["CHECKS", "Finding", "judge"]
+from typing import NamedTuple
+
+from . import answers, contents, custody, liveness, signatures
+from .history import History
+
+CHECKS = {
+    check.__name__: check
+    for check in (
+        contents.bytes_match_their_root,
+        contents.chunks_are_proven,
+        contents.good_blocks_are_never_invalid,
+        signatures.one_block_for_a_key_and_slot,
+        custody.confirmed_data_is_served,
+        answers.a_verdict_never_goes_back,
+        answers.expired_needs_a_named_old_slot,
+        liveness.calls_end_in_time,
+        liveness.no_node_aborts,
+    )
+}
 
 
-def judge(entries, blocks=None, excused=()):
-    """Returns every broken promise. `blocks` has the bytes of some digests."""
-    history = History(entries, blocks or {})
-    unknown = set(excused) - set(CHECKS)
-    if unknown:
+class Finding(NamedTuple):
+    check: str
+    what: str
+    entry: dict
+
+    def __str__(self):
+        return f"{self.check}: {self.what}: {str(self.entry)[:500]}"
+
+
+def judge(entries, blocks=None, excused=(), slack_s=0.0):
+    """Returns every broken promise. `blocks` has the bytes behind some digests. A call may be
+    `slack_s` later than is promised, for a machine that runs other tests too."""
+    if unknown := set(excused) - set(CHECKS):
         raise ValueError(f"there is no check {unknown}")
+    history = History(entries, blocks or {}, slack_s)
     return [
         Finding(name, what, entry)
         for name, check in CHECKS.items()

@@ -1,14 +1,117 @@
-"""What a record says has happened."""
+"""What a record says has happened: the processes, their faults, and how far the chain had come."""
 
-from typing import NamedTuple
+import bisect
+import itertools
+import math
+from collections import defaultdict
+from functools import cached_property
+
+from .calls import parsed
 
 
-class Finding(NamedTuple):
-    check: str
-    what: str
-    entry: dict
+class Rules:
+    """The roster's settings under which one process ran."""
+
+    def __init__(self, roster):
+        self.slot_s = roster["slot_ms"] / 1000
+        self.genesis = roster["genesis_unix_ms"] / 1000 if "genesis_unix_ms" in roster else None
+        self.rounds = roster.get("rounds_per_height", 1)
+        self.retained = roster.get("retained_slots", max(100, int(600 / self.slot_s)))
+        self.retention_s = self.retained * self.slot_s
+        self.expires_by_slots_alone = self.genesis is None and "retained_slots" in roster
+
+    def slot_by_clock(self, time):
+        return 0 if self.genesis is None else max(0, int((time - self.genesis) / self.slot_s))
+
+    def first_slot_without(self, slot):
+        """The first slot in which a block of `slot` may be gone."""
+        return (slot // self.rounds + self.retained) * self.rounds
+
+
+def process_of(entry):
+    return entry["node"], entry["run"]
 
 
 class History:
-    def __init__(self, entries, blocks):
-        self.entries, self.blocks = entries, blocks
+    def __init__(self, entries, blocks, slack_s):
+        self.blocks, self.slack_s = blocks, slack_s
+        self._kinds, self._routes = defaultdict(list), defaultdict(list)
+        for entry in sorted(entries, key=lambda it: it["t"]):
+            entry = parsed(entry) if entry["kind"] == "call" else entry
+            self._kinds[entry["kind"]].append(entry)
+            self._routes[entry.get("route")].append(entry)
+        self.starts = {process_of(it): it for it in self.of("start")}
+        self._rules = {
+            key: Rules(it["roster"]) for key, it in self.starts.items() if "roster" in it
+        }
+        self.liars = {it["key"] for it in self.of("liar")}
+
+    def of(self, *kinds):
+        return [entry for kind in kinds for entry in self._kinds[kind]]
+
+    def calls(self, *routes):
+        """The calls of these routes, or of all, that went to a process of the rig's."""
+        calls = (
+            [it for route in routes for it in self._routes[route]] if routes else self.of("call")
+        )
+        return [it for it in calls if process_of(it) in self._rules]
+
+    def answers(self, *routes):
+        """The calls that the build under test must answer for, and no earlier release."""
+        return [it for it in self.calls(*routes) if self.starts[process_of(it)]["is_current"]]
+
+    def successes(self, *routes):
+        return [it for it in self.calls(*routes) if it["status"] == 200]
+
+    def events(self, *types):
+        return [it for it in self.of("event") if it["event"]["type"] in types]
+
+    def key_of(self, entry):
+        return self.starts[process_of(entry)]["key"]
+
+    def rules_of(self, entry):
+        return self._rules[process_of(entry)]
+
+    def rules_at(self, node, time):
+        """Those of the node's latest process by then."""
+        started = [it for it in self.of("start") if it["node"] == node and it["t"] <= time]
+        return self._rules.get(process_of(started[-1])) if started else None
+
+    def only_node_with(self, key):
+        """None if the key has run on several nodes, since its signature does not say on which."""
+        nodes = {it["node"] for it in self.of("start") if it["key"] == key}
+        return nodes.pop() if len(nodes) == 1 and key not in self.liars else None
+
+    # The chain.
+
+    @cached_property
+    def _told(self):
+        calls = self.calls("advance")
+        return [it["t"] for it in calls], [
+            0,
+            *itertools.accumulate((it["slot"] for it in calls), max),
+        ]
+
+    def highest_slot(self, rules, time):
+        """No node had been told a later slot by then, or read one from its clock."""
+        times, slots = self._told
+        ahead_s = max((it["seconds"] for it in self.of("skew") if it["t"] <= time), default=0)
+        return max(slots[bisect.bisect(times, time)], rules.slot_by_clock(time + max(0, ahead_s)))
+
+    # Faults.
+
+    def has_kept_its_disk(self, node, start, end):
+        return not any(
+            it["node"] == node and start <= it["t"] <= end for it in self.of("disk_lost")
+        )
+
+    def was_running(self, call):
+        """Whether the call's process was neither ended nor paused while the call lasted."""
+        process, paused_at = process_of(call), math.inf
+        for it in sorted(self.of("stop", "exit", "pause", "resume"), key=lambda it: it["t"]):
+            if process_of(it) != process or it["t"] > call["end"]:
+                continue
+            if it["kind"] in ("stop", "exit") or it["kind"] == "resume" and it["t"] >= call["t"]:
+                return False
+            paused_at = it["t"] if it["kind"] == "pause" else math.inf
+        return paused_at == math.inf

@@ -16,6 +16,8 @@ from .record import Record
 from .sandbox import Sandbox
 
 KINDS = {"S": "second_signature", "L": "loss", "K": "unserved", "W": "wrong_answer"}
+# Cases share a machine with others, so the checker lets a call be so much later than is promised.
+SLACK_S = 3
 NETWORK, HAS_FAILED = pytest.StashKey[Network](), pytest.StashKey[bool]()
 
 # Fixtures. Those of the session come first, so they build outside the case's network namespace.
@@ -95,6 +97,7 @@ def _kept_folder(item):
 def pytest_addoption(parser):
     parser.addoption("--bug", help="only these bugs or letters, such as L37,S")
     parser.addoption("--control", action="store_true", help="leave the triggers out")
+    parser.addoption("--excuse", action="append", default=[], help="leave this check out")
     parser.addoption("--keep", action="store_true", help="keep logs and records of passes too")
 
 
@@ -143,7 +146,8 @@ def pytest_pyfunc_call(pyfuncitem):
             for message in re.findall(r"panicked at (.*\n.*)", node.log() if node.run else ""):
                 node.note("panic", message=message)
         excused = [mark.args[0] for mark in pyfuncitem.iter_markers("excuse")]
-        findings = check.judge(list(net.record.entries), dict(net.record.blocks), excused)
+        excused += pyfuncitem.config.option.excuse
+        findings = check.judge(list(net.record.entries), dict(net.record.blocks), excused, SLACK_S)
         assert not findings, "the record breaks promises:\n" + "\n".join(map(str, findings[:20]))
     return result
 

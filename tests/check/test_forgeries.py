@@ -1,0 +1,229 @@
+"""Each forgery changes one thing in the record of a real run, and its check must notice."""
+
+import copy
+
+import pytest
+
+import check
+from check.calls import parsed
+from rig import block, require, until
+
+OTHER_ROOT, FORGERIES = "ab" * 32, []
+
+
+@pytest.fixture
+def record(network):
+    """Validator 0 publishes in slot 1 and streams in slot 2, and validator 1 takes a supply."""
+    net = network(4, "--told-slots", "--schedule", 0, "--retained-slots", 100).start()
+    net.advance(1)
+    net.wait_ready()
+    events = [node.events() for node in net]
+    published = net[0].publish(1, block())
+    supplied = net[1].supply(block())
+    net.advance(2)
+    require(net[0].open_stream(2).write(block()).finish())
+    for seen in events[1:]:
+        until(lambda: len(seen.of_type("custody")) >= 2, 20, "a block is not saved")
+    for node in net[1:]:
+        require(node.fetch(published, 12_000) and node.fetch(published))
+        require(node.header(published) and node.slot_blocks(1) and node.read_stream(2))
+        require(node.custody(published) and node.chunk(published))
+    require(net[1].fetch(supplied))
+    return Forger(net.record, published, supplied)
+
+
+class Forger:
+    def __init__(self, record, published, supplied):
+        self.entries, self.blocks = copy.deepcopy(list(record.entries)), record.blocks
+        self.published, self.supplied = published, supplied
+
+    def findings(self):
+        return {it.check for it in check.judge(self.entries, self.blocks, slack_s=3)}
+
+    def last(self, route, **fields):
+        calls = (it for it in reversed(self.entries) if it["kind"] == "call")
+        wanted = {"route": route, **fields}.items()
+        return next(it for it in calls if all(parsed(it)[name] == value for name, value in wanted))
+
+    def add(self, like, seconds=0, **fields):
+        """Appends a changed copy of an entry."""
+        t = max(it["end"] for it in self.entries) + 0.01
+        self.entries.append(copy.deepcopy(like) | {"t": t, "end": t + seconds, **fields})
+        return self.entries[-1]
+
+    def note(self, kind, node, **fields):
+        return self.add({"kind": kind, "node": node, "run": 1}, **fields)
+
+    def refuse(self, call, error, status=404, **fields):
+        return self.add(call, status=status, error=error, said={"error": error}, **fields)
+
+    def restart(self, node, **rules):
+        start = next(it for it in self.entries if it["kind"] == "start" and it["node"] == node)
+        self.add(start, run=2)["roster"].update(rules)
+
+
+def caught_by(name):
+    """With None, the change is one that the checker must let pass."""
+    return lambda forge: FORGERIES.append(pytest.param(forge, name, id=forge.__name__))
+
+
+@caught_by(None)
+def nothing(f):
+    pass
+
+
+@caught_by("bytes_match_their_root")
+def a_get_returns_another_block(f):
+    f.last("get", root=f.published)["got"] = f.last("supply")["sent"]
+
+
+@caught_by("bytes_match_their_root")
+def a_reader_gets_unknown_bytes(f):
+    f.last("read_stream")["got"] = "0" * 32 + ":20000"
+
+
+@caught_by("bytes_match_their_root")
+def all_nodes_agree_on_a_wrong_root(f):
+    f.last("supply")["said"]["root"] = OTHER_ROOT
+    f.last("get", root=f.supplied)["path"] = f"/v1/blocks/{OTHER_ROOT}"
+
+
+@caught_by("chunks_are_proven")
+def a_chunk_is_changed(f):
+    said = f.last("chunk")["said"]
+    said["chunk"] = said["chunk"][::-1]
+
+
+@caught_by("good_blocks_are_never_invalid")
+def a_supplied_block_is_called_invalid(f):
+    f.refuse(f.last("get", root=f.supplied), "invalid", 422, node=2)
+
+
+@caught_by("one_block_for_a_key_and_slot")
+def a_second_publish_is_signed(f):
+    f.add(f.last("publish"), sent="other:1", said={"slot": 1, "root": OTHER_ROOT})
+
+
+@caught_by("one_block_for_a_key_and_slot")
+def a_second_publish_waits_for_receipts(f):
+    f.refuse(f.last("publish"), "not_dispersed", 504, sent="other:1")
+
+
+@caught_by("one_block_for_a_key_and_slot")
+def a_peer_has_another_header(f):
+    f.last("header")["said"]["root"] = OTHER_ROOT
+
+
+@caught_by("one_block_for_a_key_and_slot")
+def a_list_names_an_equivocator(f):
+    f.last("list")["said"]["blocks"][0]["equivocated"] = True
+
+
+@caught_by("one_block_for_a_key_and_slot")
+def a_peer_reports_an_equivocation(f):
+    f.note("event", 1, event={"type": "equivocation"})
+
+
+@caught_by("confirmed_data_is_served")
+def a_restart_loses_a_supply(f):
+    f.restart(1)
+    f.refuse(f.last("get", root=f.supplied), "missing", run=2)
+
+
+@caught_by("confirmed_data_is_served")
+def a_restart_with_a_lower_retention_loses_a_certified_block(f):
+    signer = f.last("publish")["said"]["certificate"]["receipts"][0]["signer"]
+    node = next(it["node"] for it in f.entries if it.get("key") == signer)
+    f.restart(node, retained_slots=10)
+    f.add(f.last("advance"), path="/v1/slots/50")
+    f.refuse(f.last("get", root=f.published, node=node), "missing", run=2)
+
+
+@caught_by("confirmed_data_is_served")
+def a_confirmed_chunk_is_not_found(f):
+    f.refuse(f.last("chunk"), "missing")
+
+
+@caught_by("confirmed_data_is_served")
+def a_confirmed_chunk_is_not_listed(f):
+    del f.last("custody")["said"]["chunks"][0]
+
+
+@caught_by("confirmed_data_is_served")
+def another_nodes_wipe_costs_a_supply(f):
+    f.note("disk_lost", 2)
+    f.restart(1)
+    f.refuse(f.last("get", root=f.supplied), "missing", run=2)
+
+
+@caught_by(None)
+def a_wipe_costs_a_supply(f):
+    f.note("disk_lost", 1)
+    f.refuse(f.last("get", root=f.supplied), "missing")
+
+
+@caught_by("a_verdict_never_goes_back")
+def a_fetched_block_goes_missing(f):
+    f.refuse(f.add(f.last("get", root=f.supplied), node=2), "missing")
+
+
+@caught_by("expired_needs_a_named_old_slot")
+def a_get_with_no_slot_is_expired(f):
+    f.add(f.last("advance"), path="/v1/slots/500")
+    f.refuse(f.last("get", root=f.published), "expired")
+
+
+@caught_by("expired_needs_a_named_old_slot")
+def the_oldest_retained_slot_is_expired(f):
+    f.add(f.last("advance"), path="/v1/slots/100")
+    f.refuse(f.last("list"), "expired")
+
+
+@caught_by(None)
+def an_old_slot_is_expired(f):
+    f.add(f.last("advance"), path="/v1/slots/500")
+    f.refuse(f.last("get", root=f.published), "expired", query={"slot": "1"})
+
+
+@caught_by("calls_end_in_time")
+def a_get_outlasts_its_timeout(f):
+    f.add(f.last("get"), seconds=5.6)
+
+
+@caught_by("calls_end_in_time")
+def a_publish_waits_for_a_frozen_disk(f):
+    f.note("disk_fault", 0, fault="FROZEN")
+    f.refuse(f.last("publish"), "no answer", None, seconds=40)
+
+
+@caught_by("calls_end_in_time")
+def a_get_is_late_after_a_pause(f):
+    f.note("pause", 1)
+    f.note("resume", 1)
+    f.add(f.last("get", node=1), seconds=5.6)
+
+
+@caught_by(None)
+def a_get_is_late_in_a_pause(f):
+    f.note("pause", 1)
+    f.add(f.last("get", node=1), seconds=5.6)
+
+
+@caught_by("no_node_aborts")
+def a_node_dies_of_a_signal(f):
+    f.note("exit", 1, code=-6)
+
+
+@caught_by("no_node_aborts")
+def a_thread_panics(f):
+    f.note("panic", 1, message="")
+
+
+@pytest.mark.parametrize(("forge", "name"), FORGERIES)
+def test_the_checker_judges(record, forge, name):
+    forge(record)
+    assert name in record.findings() if name else not record.findings()
+
+
+def test_every_check_has_a_forgery():
+    assert {it.values[1] for it in FORGERIES} >= set(check.CHECKS)
