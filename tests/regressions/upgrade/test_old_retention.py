@@ -1,0 +1,93 @@
+"""Directories of earlier formats keep what they confirmed, whatever retention the upgrade sets."""
+
+import re
+import time
+
+import pytest
+
+from rig import block, happens, require
+
+
+def publish_in(net, slots):
+    """Has a block certified in each slot. Returns the blocks by their roots."""
+    blocks = {}
+    for slot in slots:
+        net.advance(slot)
+        data = block(2000)
+        blocks[net[0].publish(slot, data)] = data
+    return blocks
+
+
+def walk(net, slots):
+    """Tells these slots at the chain's own pace."""
+    for slot in slots:
+        net.advance(slot)
+        time.sleep(net.slot_s)
+
+
+def on_earlier_release(network, build, retained):
+    flags = ("--told-slots", "--schedule", 0, "--slot-ms", 50, "--retained-slots", retained)
+    net = network(4, *flags, bls=False)
+    for node in net:
+        node.configure(read_token_file=None)
+    net.start(build=build).advance(1)
+    return net.wait_ready()
+
+
+def upgrade(net, swell, slot, retained):
+    for node in net:
+        node.stop()
+    net.roster.set(retained_slots=retained)
+    net.start(build=swell).advance(slot)
+    net.wait_ready()
+
+
+@pytest.mark.bug("L65")
+@pytest.mark.seconds(30)
+def test_a_few_blocks_outlast_a_retention_that_the_upgrade_lowers(network, earlier, swell, trigger):
+    """So young a directory is the same under any retention. In the control the retention stays."""
+    net = on_earlier_release(network, earlier, 1000)
+    blocks = publish_in(net, range(1, 4))
+    supplied = block()
+    supplied_root = net[1].supply(supplied)
+    require(happens(lambda: all(node.custody(it) for node in net for it in blocks), 10))
+    upgrade(net, swell, 4, 100 if trigger else 1000)
+    walk(net, range(5, 150))
+    for node in net:
+        node.restart().advance(150)
+    walk(net, range(150, 300))
+
+    for node in net:
+        assert all(node.custody(root) and node.get(root) == it for root, it in blocks.items())
+    assert net[1].custody(supplied_root)
+    assert [node.get(supplied_root, 10_000) for node in net] == [supplied] * 4
+
+
+@pytest.mark.bug("C154")
+@pytest.mark.seconds(30)
+def test_old_blocks_hold_up_no_drain_and_keep_no_new_ones(network, format_4, swell):
+    """One wide segment shows only that the retention was longer, and not by how much."""
+    net = on_earlier_release(network, format_4, 200)
+    old = publish_in(net, range(1, 15))
+    net[3].supply(block())
+    upgrade(net, swell, 15, 100)
+    new = publish_in(net, range(16, 18))
+    assert net[3].swell("drain", "--timeout", 20).returncode == 0
+    walk(net, range(18, 200))
+    assert happens(lambda: not any(net[1].custody(root) for root in new), 10)
+    assert all(net[1].custody(root) for root in old)
+
+
+def test_an_earlier_release_refuses_a_migrated_directory(network, earlier, swell):
+    net = on_earlier_release(network, earlier, 100)
+    blocks = publish_in(net, range(1, 3))
+    upgrade(net, swell, 3, 100)
+    node = net[0]
+    node.stop()
+    files = {path: path.read_bytes() for path in node.disk.path.iterdir()}
+    node.spawn(build=earlier)
+    assert node.process.wait(20) != 0
+    assert re.search(r"has format 6, and this release reads format [345]", node.log())
+    assert files == {path: path.read_bytes() for path in node.disk.path.iterdir()}
+    node.start(build=swell).advance(3)
+    assert all(node.get(root) == data for root, data in blocks.items())
