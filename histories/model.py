@@ -53,6 +53,8 @@ class Model(World):
     # Processes and disks.
 
     def on_start(self, record, node):
+        if node.is_old:
+            node.old_blocks = len({*self.attempts, *self.supplied})
         node.run, node.verdicts, node.is_old = record["run"], {}, record.get("is_old", False)
         node.announced, node.unreported, node.reported = {}, {}, set()
         node.refilled_at = node.leased_at = record["t"]
@@ -112,7 +114,9 @@ class Model(World):
             return
         if record.get("is_quiet") and self.now - self.touched_at > 1.6 * self.retention * self.pace:
             self.counts["judged disks"] += 1
-            if record["custody_blocks"] or record["custody_bytes"]:
+            # The blocks of disk formats 3 and 4 stay for the longest retention that there is.
+            has_bytes = record["custody_bytes"] and not node.old_blocks
+            if record["custody_blocks"] > node.old_blocks or has_bytes:
                 known = self.has_unwitnessed_leases(record["node"]) and "N-keep9"
                 self.fail(record, "old blocks are not deleted", known=known)
         for slot in {*record["sets"]} & {*node.filed}:

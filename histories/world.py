@@ -88,6 +88,7 @@ class Node:
     saved_at: float = -1  # a time before the last save that it has confirmed
     backup: tuple = ({}, {})  # the debts and the sets that are in its last backup
     is_old: bool = False  # whether it runs the earlier release
+    old_blocks: int = 0  # at most so many blocks were on its disk when it was upgraded
     refilled_at: float = -1  # when it last started, or had a verdict that nobody asked for
     leased_at: float = -1  # when it last started, or may have saved a block under a stand-in
     is_promoted: bool = False

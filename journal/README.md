@@ -49,7 +49,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [What a node knows](what-a-node-knows.md), [a proposer's word](a-proposers-word.md), and [one expiry, and accepted headers](one-expiry-and-accepted-headers.md).
 - [A drain's debts](a-drains-debts.md).
 - [Knowing a validator set](knowing-a-validator-set.md), and [what a chain tells a node](what-a-chain-tells-a-node.md): the set in force, cut rosters, stored sets and named proposers.
-- [Disk format 5](disk-format-5.md) and [disk format 4](disk-format-4.md), on [the log of segments](custody-on-disk.md).
+- [Disk format 6](disk-format-6.md), [5](disk-format-5.md) and [4](disk-format-4.md), on [the log of segments](custody-on-disk.md).
 - Earlier designs that those replace in part: [fetching by root](fetching-by-root.md), [clocks that leap](clocks-that-leap.md), and [comparing rosters](comparing-rosters.md).
 
 ## Chains and operators

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**What is left.** A disk with fewer segments, or with full ones, still takes 20,000 slots if the upgrade lowers the retention. Its drain waits, since handing over for less could cut a confirmed term. Test: `known_issue_upgrade_retention_a_young_…`.
+**What is left.** Nothing: [format 6](../disk-format-6.md) no longer guesses.

@@ -13,4 +13,4 @@ A leaver takes supplies for four heights after its set, so the sets are admitted
 
 **Cost.** The message `Prolonged`, on each new link while such a record lasts.
 
-**What is left.** The peers' word is not stored, so a leaver that is down throughout is shut out once all have restarted (`known_issue_k18_…`). In a large set, a leaver's 32 keepers are no third. A pin whose poll was answered over four heights after the set's end does not show that set.
+**What is left.** Three cases remained, until [a set was admitted for the retention under which it was in force](../losses-that-remain.md#closed-a-leaver-after-a-lowered-retention).

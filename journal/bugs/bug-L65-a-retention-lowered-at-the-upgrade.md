@@ -15,4 +15,4 @@ The old claims then get the longest that the steps between segments allow, or 20
 
 **Cost.** After such an upgrade, the old blocks can stay for 20,000 slots, and an old supply holds up its node's drain for as long.
 
-**What is left.** [Directories that show nothing](../losses-that-remain.md#a-retention-that-is-lowered-at-the-upgrade-itself): with few blocks, with a retention lowered within its hundred, or whose segments reach 256 MB first.
+**What is left.** Nothing: [format 6](../disk-format-6.md) replaced this fix, and keeps all such blocks.

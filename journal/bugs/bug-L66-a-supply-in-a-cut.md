@@ -6,7 +6,7 @@
 
 **Cause.** With no live keeper, a supply succeeded at once.
 
-**Fix.** It waits up to 5 s for a keeper, and then fails with `catching_up`. The block stays pinned. [Three cases](../losses-that-remain.md#a-supply-in-a-cut-and-then-a-lost-disk) are exempt.
+**Fix.** It waits up to 5 s for a keeper, and then fails with `catching_up`. The block stays pinned. [Two cases](../losses-that-remain.md#a-supply-in-a-cut-and-then-a-lost-disk) are exempt.
 
 **Test.** `a_supply_fails_while_no_keeper_can_hear_of_it`.
 

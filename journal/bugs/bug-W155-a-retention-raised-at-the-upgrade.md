@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**What is left.** Directories with fewer segments, full ones, or an old one that a pin has kept. Test: `known_issue_upgrade_retention_slots_…`.
+**What is left.** [Format 6](../disk-format-6.md) no longer guesses. Such a slot's list is empty, which says only that this node has no header.
