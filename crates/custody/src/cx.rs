@@ -18,6 +18,8 @@ use crate::{DiskJob, Output, View};
 pub const PRICE_PER_TICK: usize = 24;
 /// With a higher scale, one tick's requests could overfill a link's queue.
 const MAX_SCALE: usize = 32;
+/// Repair dials so many peers in a tick at most.
+pub const DIALS_PER_TICK: usize = 4;
 /// A link that is dialled for repair or for a drain is kept for this long after the last need.
 pub const LINGER: Duration = Duration::from_secs(2);
 

@@ -8,7 +8,7 @@ use swell_types::{
 };
 
 use crate::BlockName;
-use crate::custody::Custody;
+use crate::custody::{Custody, Lag};
 use crate::live::Live;
 use crate::signing::Signer;
 
@@ -178,25 +178,31 @@ impl<'a> Knowledge<'a> {
         self.has_retained_sets()?;
         self.has_read_lists(asked_at)?;
         let judged = slot.map(|slot| self.custody.knows_headers(self.now, self.members(), slot));
-        judged.unwrap_or(Ok(())).map_err(|_| Reason::UnjudgedHeader)
+        judged.unwrap_or(Ok(())).map_err(|lag| self.explain(lag))
     }
 
-    fn explain(&self, absence: Absence) -> Reason {
-        if absence == Absence::Held { Reason::Unreadable } else { self.cause_of_doubt() }
+    fn explain(&self, lag: Lag) -> Reason {
+        match lag {
+            Lag::DiskUnread => Reason::Unreadable,
+            Lag::Ahead => Reason::Ahead,
+            Lag::Unjudged => Reason::UnjudgedHeader,
+            Lag::CutOff | Lag::NotCaughtUp | Lag::ReadingLists => self.cause_of_doubt(),
+        }
     }
 
-    /// What to say of a block that has not come to a client who has waited since `since`.
-    pub fn absence(&self, root: Root, slot: Option<Slot>, since: Time) -> Result<Absence, Reason> {
+    /// What to say of a block that has not come to a client who has waited for it.
+    pub fn absence(&self, root: Root, slot: Option<Slot>) -> Result<Absence, Reason> {
         if self.live.has_gathered(root) {
             return Err(Reason::Unreadable);
         }
-        let absence = self.custody.absence(self.members(), root, slot, since..self.now);
+        let absence = self.custody.absence(self.now, self.members(), root, slot);
         if absence != Absence::Held {
             self.has_retained_sets()?;
         }
         let is_deaf = self.signer.is_standby(self.now) || self.custody.keeper().is_paused(self.now);
         match absence {
-            Absence::Held | Absence::CatchingUp => Err(self.explain(absence)),
+            Absence::Held => Err(Reason::Unreadable),
+            Absence::CatchingUp => Err(self.cause_of_doubt()),
             Absence::Missing if is_deaf => Err(self.cause_of_doubt()),
             absence => Ok(absence),
         }
@@ -207,13 +213,18 @@ impl<'a> Knowledge<'a> {
         let members = self.members();
         let (header, slot) = match name {
             BlockName::Latest(root) => {
-                let latest = self.custody.header(self.now, members, root).map_err(|_| {
+                let latest = self.custody.header(self.now, members, root, None).map_err(|_| {
                     self.may_lack_header(None, asked_at).err().unwrap_or(Reason::UnjudgedHeader)
                 });
                 (latest?, None)
             }
             BlockName::InSlot(root, slot, proposer) => {
-                (self.header_in(slot, Some(root), proposer), Some(slot))
+                let header = self.header_in(slot, Some(root), proposer);
+                let judged = || self.custody.header(self.now, members, root, Some(slot));
+                if header.is_none() && judged() == Err(Lag::Unjudged) {
+                    return Err(Reason::UnjudgedHeader);
+                }
+                (header, Some(slot))
             }
         };
         if header.is_none() {
@@ -254,8 +265,8 @@ impl<'a> Knowledge<'a> {
         blocks
     }
 
-    /// True if the term of every block of a slot is over. `has_lists` says that this node has missed no header.
-    pub fn is_slot_expired(&self, slot: Slot, has_lists: bool) -> bool {
-        self.custody.is_slot_expired(self.now, self.members(), slot, has_lists)
+    /// True if the term of every block of a slot is over.
+    pub fn is_slot_expired(&self, slot: Slot) -> bool {
+        self.custody.is_slot_expired(self.now, self.members(), slot)
     }
 }

@@ -10,6 +10,9 @@ use crate::format4;
 /// The format that is read in place.
 pub(crate) const FORMAT_VERSION: u32 = 5;
 
+/// The file that kept every deleted root. It is deleted unread.
+pub(crate) const OLD_TOMBSTONES: &str = "deleted.old";
+
 /// Reads one stamp. It has a retention, and does not say whether an earlier format may have promised more.
 pub(crate) fn stamp(input: &mut Bytes) -> Result<Stamp, Malformed> {
     let (stamp, ((slots, ms), is_timed)) = (format4::stamp(input)?, Field::read(input)?);

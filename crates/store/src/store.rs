@@ -9,7 +9,6 @@ mod opening;
 mod place;
 
 use std::io;
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 
 use swell_codec::{Chunk, Commitment, Pieces, Root};
@@ -63,7 +62,6 @@ pub struct Store {
     witness: witness::Witness,
     ages: Mutex<ages::Ages>,
     tombstones: Mutex<tombstones::Tombstones>,
-    has_old_tombstones: AtomicBool,
     pins: Mutex<pins::PinLog>,
     hints: Mutex<notes::Hints>,
     jobs: Mutex<jobs::Jobs>,
@@ -98,7 +96,6 @@ impl Store {
             witness: Default::default(),
             ages: Mutex::new(ages::Ages::new(options.run)),
             tombstones: Mutex::default(),
-            has_old_tombstones: AtomicBool::default(),
             pins: Mutex::default(),
             hints: Mutex::default(),
             jobs: Mutex::default(),

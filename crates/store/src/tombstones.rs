@@ -1,16 +1,14 @@
-//! The roots of the last blocks that were deleted, so that the next process knows that it once had them.
+//! The roots of the last blocks that were deleted, so that the next process does not take them back from peers.
 //!
 //! The file is a ring of entries, and is never synced. It needs no seal: a damaged entry is a root that
-//! nobody asks for, and a lost one costs only the word *expired*. What it overwrites goes to the [`archive`].
-
-mod archive;
+//! nobody asks for, and a lost one only lets a deleted block return for a while.
 
 use std::collections::VecDeque;
 use std::io;
 
 use swell_codec::Root;
 
-use crate::disk::{Disk, File};
+use crate::disk::Disk;
 
 const NAME: &str = "deleted";
 /// The length of the ring.
@@ -38,11 +36,6 @@ impl Tombstones {
         Ok(entries.into_iter().map(|(_, root)| root).collect())
     }
 
-    /// True if the ring may have lost a root.
-    pub fn is_full(&self) -> bool {
-        self.serial > Some(ENTRIES as u64)
-    }
-
     pub fn add(&mut self, roots: &[Root]) {
         self.due.extend(roots);
         self.due.drain(..self.due.len().saturating_sub(ENTRIES));
@@ -54,15 +47,8 @@ impl Tombstones {
             return Ok(());
         };
         let file = disk.create(NAME)?;
-        let overflows = serial.saturating_add(self.due.len() as u64) > ENTRIES as u64;
-        let archive = overflows.then(|| disk.create(archive::NAME)).transpose()?;
         while let Some(root) = self.due.front() {
             let next = serial.wrapping_add(1);
-            if let Some(archive) = &archive
-                && let Some((old_serial, old_root)) = displaced_by(&*file, next)
-            {
-                archive::insert(&**archive, old_serial, old_root)?;
-            }
             let entry = [&next.to_le_bytes()[..], root.as_bytes()].concat();
             file.write_at((place(next) * ENTRY_BYTES) as u64, &entry)?;
             *serial = next;
@@ -72,34 +58,10 @@ impl Tombstones {
     }
 }
 
-/// True if the ring or the archive has this root.
-pub(crate) fn contain(disk: &dyn Disk, root: Root) -> io::Result<bool> {
-    if read_ring(disk)?
-        .as_chunks::<ENTRY_BYTES>()
-        .0
-        .iter()
-        .enumerate()
-        .any(|(at, it)| parse(at, it).is_some_and(|it| it.1 == root))
-    {
-        return Ok(true);
-    }
-    match disk.open(archive::NAME) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
-        file => archive::contains(&*file?, root),
-    }
-}
-
 fn parse(at: usize, entry: &[u8; ENTRY_BYTES]) -> Option<(u64, Root)> {
     let serial = u64::from_le_bytes(*entry.first_chunk()?);
     let root = Root::from_bytes(*entry.last_chunk()?);
     (serial > 0 && place(serial) == at).then_some((serial, root))
-}
-
-/// The entry that the one with this serial number overwrites.
-fn displaced_by(ring: &dyn File, serial: u64) -> Option<(u64, Root)> {
-    let mut entry = [0; ENTRY_BYTES];
-    ring.read_at((place(serial) * ENTRY_BYTES) as u64, &mut entry).ok()?;
-    parse(place(serial), &entry).filter(|it| it.0.checked_add(ENTRIES as u64) == Some(serial))
 }
 
 fn place(serial: u64) -> usize {

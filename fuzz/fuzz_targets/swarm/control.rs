@@ -72,7 +72,7 @@ impl World {
                 Some(Repair::Page { id, number: 0, items, sequel: Sequel::End }.into())
             }),
             Base::Find(which, nth) => {
-                let network = Scope::Network { hops: nth / 64, is_urgent: true };
+                let network = Scope::Network { hops: nth / 64 };
                 let scope =
                     [Scope::Local, Scope::BehindNat, Scope::Links, network][usize::from(nth % 4)];
                 Some(

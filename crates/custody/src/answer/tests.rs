@@ -18,7 +18,8 @@ fn all() -> impl Iterator<Item = Evidence> {
                 is_deleted: flag(2),
                 latest_slot: slot(3),
             },
-            network: Network { is_current: flag(5), retained_from: RETAINED, aged: OUTRUN },
+            is_caught_up: flag(5),
+            horizon: Horizon { retained_from: RETAINED, aged: OUTRUN },
             replies: Replies { is_coming: flag(6), latest_slot: slot(7), refused_bytes: None },
             named_slot: slot(9),
         }
@@ -37,16 +38,30 @@ fn expired_needs_a_named_slot_and_every_known_slot_to_be_past_its_slots_and_its_
 }
 
 #[test]
-fn missing_is_never_said_after_a_verdict_or_by_a_node_that_cannot_know() {
+fn missing_is_never_said_of_a_retained_verdict_or_by_a_node_that_cannot_know() {
     for it in all().filter(|it| it.absence() == Absence::Missing) {
-        assert!(it.network.is_current && !it.ledger.has_verdict && !it.ledger.may_hold, "{it:?}");
+        assert!(it.is_caught_up && !it.ledger.may_hold, "{it:?}");
+        let slots = [it.named_slot, it.ledger.latest_slot];
+        let has_ended = match it.ledger.is_deleted {
+            true => it.ledger.latest_slot != Some(RETAINED),
+            false => slots != [None; 2] && !slots.contains(&Some(RETAINED)),
+        };
+        assert!(!it.ledger.has_verdict || has_ended, "{it:?}");
+    }
+}
+
+#[test]
+fn a_named_slot_that_is_past_is_expired_unless_the_block_is_here_coming_or_published_again() {
+    for it in all().filter(|it| it.named_slot == Some(AGED)) {
+        let later = it.ledger.latest_slot.max(it.replies.latest_slot) > Some(AGED);
+        let is_expired = !(it.ledger.may_hold || it.replies.is_coming || later);
+        assert_eq!(it.absence() == Absence::Expired, is_expired, "{it:?}");
     }
 }
 
 #[test]
 fn a_current_node_calls_a_retained_block_missing_whatever_peers_say() {
-    let is_plain =
-        |it: &Evidence| it.network.is_current && !it.ledger.has_verdict && !it.ledger.may_hold;
+    let is_plain = |it: &Evidence| it.is_caught_up && !it.ledger.has_verdict && !it.ledger.may_hold;
     for it in all()
         .filter(is_plain)
         .filter(|it| it.named_slot.max(it.ledger.latest_slot) == Some(RETAINED))

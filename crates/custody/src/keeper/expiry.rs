@@ -1,11 +1,13 @@
 //! Follows the slot: deletes what has ended, and says which validator sets stay.
 
+mod deletions;
 mod terms;
 
 use std::time::Duration;
 
 use swell_types::{BlockId, Config, Membership, Slot, Time};
 
+use self::deletions::Deletions;
 pub(super) use self::terms::is_term_over;
 use super::Keeper;
 use super::admission::lasting_from;
@@ -50,8 +52,7 @@ pub(super) struct Expiry {
     pub in_step_from: Option<Slot>,
     /// Every slot after this one has begun while this process ran.
     seen_after: Option<Slot>,
-    /// Earlier slots had expired for an earlier process, whose retention may have been shorter.
-    pub deleted_before: Slot,
+    pub deletions: Deletions,
     scan: Scan,
     unread: Unread,
     swept_at: Time,

@@ -38,8 +38,8 @@ impl Keeper {
         !cx.is_follower()
             && self.ledger.get(header.id().root).is_none_or(Entry::is_header_only)
             && self.is_further_root(header)
-            && !self.absence().contains(header.slot)
-            && (header.slot >= self.sole_signer_from() || has_record())
+            && !self.repairing.attendance.was_absent(header.slot)
+            && (self.repairing.attendance.has_run_for(header.slot) || has_record())
     }
 
     /// True if this node has only a further root's header.

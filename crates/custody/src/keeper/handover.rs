@@ -221,7 +221,7 @@ impl Keeper {
                 || state.is_standby
                 || state.refused_in(cx).is_some()
                 || (cx.view.is_partitioned && (state.has_listed || has_read_enough()))
-                || (cannot_catch_up(cx) && lists.has_lists(cx, Time::ZERO)))
+                || (cannot_catch_up(cx) && lists.has_lists(cx)))
     }
 
     /// Brings the debts up to date with the ledger, the set and the links.

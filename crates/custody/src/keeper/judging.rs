@@ -248,7 +248,8 @@ impl Keeper {
         let by_count =
             Weight::by_count(candidate.vouchers().count(), cx.members.count_others(quorum.epoch()));
         // Every certificate has the signature of a node that is a quorum by itself.
-        let would_know = quorum::is_own(cx.members) && self.has_watched(candidate.header.slot);
+        let would_know = quorum::is_own(cx.members)
+            && self.repairing.attendance.has_watched(candidate.header.slot);
         if includes_honest(&candidate.vouchers, None)
             || quorum.is_sample_carried(|it| candidate.vouchers.contains(it.0))
         {

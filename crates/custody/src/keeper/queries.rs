@@ -6,7 +6,7 @@ use swell_codec::{Commitment, Root};
 use swell_types::seam::Fetch;
 use swell_types::{
     BlockState, BlockStatus, Certificate, Claim, ClaimKey, CustodyStatus, Header, IndexSet,
-    Membership, PublicKey, Slot, Time,
+    Membership, Slot, Time,
 };
 
 use super::Keeper;
@@ -90,11 +90,6 @@ impl Keeper {
     pub(crate) fn holds_part(&self, now: Time, root: Root) -> bool {
         let entry = self.ledger.get(root).filter(|_| self.owes(now, root));
         entry.is_some_and(|entry| !entry.held().is_empty())
-    }
-
-    /// The other validators that keep a root as a pin, by this node's records.
-    pub(crate) fn pinned_by(&self, now: Time, root: Root) -> impl Iterator<Item = PublicKey> {
-        self.records.owners_of(now, root, &self.ledger.retention)
     }
 
     /// The highest slot that this disk has ever reached.

@@ -38,8 +38,6 @@ const LOOK_AGAIN: Duration = Duration::from_secs(1);
 pub struct Ledger {
     pub retention: Retention,
     pub tombstones: Tombstones,
-    /// The slot after that of the latest header that this process has deleted.
-    pub ended_before: Slot,
     entries: BTreeMap<Root, Entry>,
     /// Every claim by its slot. Those with no slot come first.
     by_slot: BTreeSet<(Option<Slot>, ClaimKey, Root)>,
@@ -77,7 +75,6 @@ impl Ledger {
         Self {
             retention,
             tombstones,
-            ended_before: 0,
             entries,
             by_slot,
             by_time,
@@ -437,8 +434,6 @@ impl Ledger {
             let tombstone = Tombstone::of(entry);
             for key in keys {
                 let lease = self.remove(root, key).expect("it has just been listed");
-                let end = lease.claim.header().map_or(0, |it| it.slot.saturating_add(1));
-                self.ended_before = self.ended_before.max(end);
                 self.relist(root, &lease.claim);
             }
             let entry = &self.entries[&root];

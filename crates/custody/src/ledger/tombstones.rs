@@ -1,4 +1,4 @@
-//! A bounded memory of deleted roots, by which a node tells *expired* from *missing*.
+//! A bounded memory of deleted roots, by which a node keeps their verdicts, and takes no ended term back from a peer.
 
 use std::collections::BTreeMap;
 

@@ -71,8 +71,6 @@ struct Owner {
 
 #[derive(Clone, Debug, Default)]
 pub struct Records {
-    /// This node's key, which has records here if it has no other keeper.
-    own_key: Option<PublicKey>,
     owners: BTreeMap<PublicKey, Owner>,
     count: usize,
     latest_slot: Slot,
@@ -120,10 +118,6 @@ impl Records {
             let first = lifetimes.clone().min_by_key(|it| it.start).unwrap_or(Slots::NONE);
             lifetimes.filter(|it| it.meets(first)).fold(first, Slots::join)
         })
-    }
-
-    pub fn new(own_key: PublicKey) -> Self {
-        Self { own_key: Some(own_key), ..Self::default() }
     }
 
     /// Keeps a record. `reached` is the latest slot that the chain is known to have reached.
@@ -200,20 +194,6 @@ impl Records {
 
     pub fn get(&self, now: Time, owner: PublicKey, root: Root) -> Option<PinRecord> {
         Some(self.owners.get(&owner)?.records.get(&root)?.at(now))
-    }
-
-    /// The other validators whose pins of a root are in force.
-    pub fn owners_of(
-        &self,
-        now: Time,
-        root: Root,
-        retention: &Retention,
-    ) -> impl Iterator<Item = PublicKey> {
-        let has_pin = move |it: &Owner| {
-            it.records.get(&root).is_some_and(|it| it.is_in_force(now, retention))
-        };
-        let owners = self.owners.iter().filter(move |it| has_pin(it.1)).map(|it| *it.0);
-        owners.filter(|&key| Some(key) != self.own_key)
     }
 
     /// The latest slot of any record.

@@ -36,8 +36,6 @@ pub struct Candidate {
     pub vouchers: IndexSet,
     /// When the first of those was heard, or else when the header came.
     pub seen_at: Time,
-    /// True if a quorum has lacked it since the last new lister.
-    pub is_ruled_out: bool,
     /// The latest end that a lister has given for its promise.
     pub owed_until: Time,
     /// The latest slot at which a lister's validator set for this header begins.
@@ -110,17 +108,6 @@ impl Candidates {
         self.all.range(keys).rev().map(|(_, candidate)| candidate)
     }
 
-    pub fn remove_lister(&mut self, header: &Header, peer: PeerId) {
-        if let Some(candidate) = self.all.get_mut(&key(header)) {
-            candidate.listers.remove(peer.0);
-            candidate.vouchers.remove(peer.0);
-        }
-    }
-
-    pub fn rule_out(&mut self, header: &Header) {
-        self.all.entry(key(header)).and_modify(|candidate| candidate.is_ruled_out = true);
-    }
-
     pub fn with(&self, fate: Fate) -> impl Iterator<Item = &Candidate> {
         self.by_fate[fate as usize].iter().map(|key| &self.all[key])
     }
@@ -173,7 +160,6 @@ impl Candidates {
                 listers,
                 vouchers: IndexSet::EMPTY,
                 seen_at: now,
-                is_ruled_out: false,
                 owed_until: now,
                 set_from: 0,
                 mentioned_at: now,
@@ -183,8 +169,7 @@ impl Candidates {
             self.all.insert(key(&header), new);
         }
         if let Some((candidate, lister)) = self.all.get_mut(&key(&header)).zip(lister) {
-            candidate.is_ruled_out &= !candidate.listers.insert(lister.peer.0);
-            candidate.is_ruled_out &= !lister.vouches || candidate.vouchers.contains(lister.peer.0);
+            candidate.listers.insert(lister.peer.0);
             if lister.vouches
                 && candidate.vouchers.insert(lister.peer.0)
                 && candidate.vouchers.len() == 1

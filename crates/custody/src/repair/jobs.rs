@@ -201,9 +201,7 @@ impl Jobs {
         if self.all.get(root).is_some_and(|job| job.need.header.is_none()) {
             self.all.edit(root, |job| match reply {
                 Reply::Fetching => job.is_relayed = true,
-                Reply::NotFound | Reply::Expired | Reply::Pinned { .. } => {
-                    job.listers.retain(|&lister| lister != peer)
-                }
+                Reply::NotFound => job.listers.retain(|&lister| lister != peer),
                 _ => {}
             });
         }
@@ -451,11 +449,6 @@ impl Jobs {
         self.all
             .get(root)
             .is_some_and(|job| !job.listers.is_empty() && job.wait != Wait::Unobtainable)
-    }
-
-    /// The latest headers of the roots that are [expected](Self::is_expected).
-    pub fn expected(&self) -> impl Iterator<Item = swell_types::Header> {
-        self.all.iter().filter(|it| self.is_expected(it.0)).filter_map(|(_, job)| job.need.header)
     }
 
     pub fn unobtainable(&self) -> impl Iterator<Item = Root> {

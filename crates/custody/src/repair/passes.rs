@@ -91,7 +91,7 @@ pub struct Passes {
     /// When each peer's last complete pass began.
     completed: BTreeMap<PeerId, Time>,
     /// What each of those lists covers, unless that is everything.
-    limits: BTreeMap<PeerId, Box<Coverage>>,
+    limits: BTreeMap<PeerId, Coverage>,
     learnt_at: Option<Time>,
     /// The signatures that lists have cost since the last tick.
     checks: u32,
@@ -110,7 +110,7 @@ impl Passes {
     /// What the peer's last list covers, if it was begun at `since` or later.
     pub fn coverage(&self, peer: PeerId, since: Time) -> Option<&Coverage> {
         let is_fresh = self.completed.get(&peer).is_some_and(|&at| at >= since);
-        is_fresh.then(|| self.limits.get(&peer).map_or(&Coverage::FULL, |it| &**it))
+        is_fresh.then(|| self.limits.get(&peer).unwrap_or(&Coverage::FULL))
     }
 
     /// The lists that were begun at this time or later.
@@ -118,9 +118,14 @@ impl Passes {
         self.completed.keys().filter_map(move |&peer| Some((peer, self.coverage(peer, since)?)))
     }
 
-    /// True if the peer's last list rested on those of a quorum of the current set.
-    pub fn is_sure(&self, peer: PeerId) -> bool {
-        self.coverage(peer, Time::ZERO).is_some_and(|list| list.unheard.end < Slot::MAX)
+    /// True if the peer had caught up when it last gave its list.
+    pub fn is_caught_up(&self, peer: PeerId) -> bool {
+        self.coverage(peer, Time::ZERO).is_some_and(|list| list.is_caught_up)
+    }
+
+    /// True if the peer has a pass that is not still waiting for a relay's first answer.
+    pub fn is_being_read(&self, peer: PeerId) -> bool {
+        self.progress(peer).is_some()
     }
 
     pub fn is_running(&self, peer: PeerId) -> bool {
@@ -133,18 +138,16 @@ impl Passes {
         pass.map(|pass| (pass.began_at, pass.items))
     }
 
-    /// Begins a pass, unless the peer has one.
+    /// Begins a pass, unless the peer is being read.
     pub fn begin(&mut self, now: Time, peer: PeerId, after: Option<BlockId>) {
-        self.running.entry(peer).or_insert(Pass::new(now, after, Path::Direct));
+        if !self.is_being_read(peer) {
+            self.running.insert(peer, Pass::new(now, after, Path::Direct));
+        }
     }
 
     /// Begins a pass through the blocks of a validator that has no link to this node.
     pub fn begin_relayed(&mut self, now: Time, peer: PeerId) {
         self.running.entry(peer).or_insert(Pass::new(now, None, Path::Relay(None)));
-    }
-
-    pub fn end_relayed(&mut self, ends: impl Fn(PeerId) -> bool) {
-        self.running.retain(|&peer, pass| pass.path == Path::Direct || !ends(peer));
     }
 
     /// The ranges of the question that a relay has brought a page for. Each question is worth one signature check.
@@ -275,7 +278,7 @@ impl Passes {
             self.completed.insert(peer, pass.began_at);
             self.running.remove(&peer);
             self.limits.remove(&peer);
-            self.limits.extend((coverage != Coverage::FULL).then(|| (peer, Box::new(coverage))));
+            self.limits.extend((coverage != Coverage::FULL).then_some((peer, coverage)));
             return;
         }
         match (sequel, &mut pass.step) {

@@ -99,28 +99,9 @@ impl Search {
             }
             *count += 1;
         }
-        let mut new =
-            Request { scope, stamp, since: cx.now, until: cx.now + REQUEST_TIME, replied: None };
-        let request = self.entry(cx.now, root).requests.entry(peer).or_insert(new);
-        // A repeated question must not void the replies that are being gathered for the last one.
-        let is_open =
-            request.replied == Some(Reply::Unsure) && cx.now - request.since < REQUEST_TIME;
-        let is_same = request.scope.is_urgent() == scope.is_urgent();
-        // The last conclusion stands at the asker until the next, with no `Unsure` between them.
-        if is_same && matches!(request.replied, Some(Reply::Expired | Reply::NotFound)) {
-            new.replied = Some(Reply::Unsure);
-        }
-        *request =
-            if is_open && is_same { Request { scope, until: new.until, ..*request } } else { new };
+        let request = Request { scope, stamp, until: cx.now + REQUEST_TIME, replied: None };
+        self.entry(cx.now, root).requests.insert(peer, request);
         true
-    }
-
-    /// Asks all links at once, because only their replies are lacking to call the block expired.
-    pub fn hurry(&mut self, cx: &mut Cx, root: Root) {
-        if let Some(query) = self.queries.get_mut(&root) {
-            query.urgent_since = Some(cx.now);
-            self.pacer.ask_links(cx, root, query);
-        }
     }
 
     /// Takes a reply. Returns its header, if that is signed and new to this search.

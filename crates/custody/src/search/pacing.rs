@@ -107,15 +107,13 @@ impl Pacer {
         // Roots that nobody has cannot hold up a new one, nor can a peer with many requests hold up a modest one.
         let links = cx.sources().count();
         open.sort_by_key(|(_, it)| {
-            let has_asked = it.exchanges.len() + it.requests.len() >= links || it.waves > 8;
-            let is_repeat = has_asked && it.urgent_since <= Some(it.asked_at);
+            let is_repeat = it.exchanges.len() + it.requests.len() >= links || it.waves > 8;
             let load =
                 it.requests.keys().filter_map(|peer| request_counts.get(peer).copied()).min();
             (
                 is_repeat,
                 load.filter(|_| !is_repeat),
                 !is_repeat && it.client.is_none(),
-                it.urgent_since.is_none(),
                 it.asked_at.max(it.began_at),
             )
         });
@@ -147,12 +145,12 @@ impl Pacer {
         let budget = &mut self.budgets[usize::from(query.is_own())];
         budget.spent += 1;
         *budget.spent_on.entry(peer).or_default() += 1;
-        query.on_asked(cx.now, peer, scope);
+        query.on_asked(cx.now, peer);
         cx.send(peer, Lookup::Find { find: Find { root, stamp: cx.now.as_nanos(), scope } });
     }
 
     /// Sends the next wave: to the links that are due, and were asked longest ago.
-    pub fn ask_links(&mut self, cx: &mut Cx, root: Root, query: &mut Query) {
+    fn ask_links(&mut self, cx: &mut Cx, root: Root, query: &mut Query) {
         let has_budget = self.budgets[usize::from(query.is_own())].spent < MAX_FINDS;
         let Some(scope) = scope_for_links(cx, query).filter(|_| has_budget) else {
             return;
@@ -164,8 +162,7 @@ impl Pacer {
             cx.sources().filter(|it| self.may_ask(cx, query, it) && covers(cx, query, it.peer));
         let mut due = Vec::from_iter(open.filter_map(|link| {
             let sent_at = query.exchanges.get(&link.peer).and_then(|exchange| exchange.sent_at);
-            let is_due =
-                sent_at < query.urgent_since || sent_at.is_none_or(|at| cx.now - at >= gap);
+            let is_due = sent_at.is_none_or(|at| cx.now - at >= gap);
             is_due.then_some((sent_at, link.peer))
         }));
         if due.is_empty() {
@@ -173,7 +170,7 @@ impl Pacer {
         }
         due.shuffle(cx.rng);
         due.sort_by_key(|&(sent_at, _)| sent_at);
-        let wave = query.urgent_since.map_or(FIRST_WAVE << query.waves.min(2), |_| usize::MAX);
+        let wave = FIRST_WAVE << query.waves.min(2);
         query.first_asked_at.get_or_insert(cx.now);
         (query.waves, query.asked_at) = (query.waves.saturating_add(1), cx.now);
         due.into_iter().take(wave).for_each(|(_, peer)| self.ask(cx, root, query, peer, scope));
@@ -270,8 +267,7 @@ fn is_open(cx: &Cx, root: Root, query: &Query) -> bool {
             && query.waves == 0
             && cx.now - query.began_at < LOOKUP_TIME);
     let is_overdue = cx.now - query.began_at >= 2 * OVERDUE;
-    (query.urgent_since.is_some() || is_overdue || !is_with_live_path)
-        && (query.needs_holders(cx) || is_in_first_waves(cx, query))
+    (is_overdue || !is_with_live_path) && (query.needs_holders(cx) || is_in_first_waves(cx, query))
 }
 
 /// True if a large set's live block is in a backlog, where it gains chunks or waits its turn. Strangers cannot
@@ -312,32 +308,23 @@ fn is_in_first_waves(cx: &Cx, query: &Query) -> bool {
 
 /// True if the search includes this link.
 fn covers(cx: &Cx, query: &Query, peer: PeerId) -> bool {
-    let is_asked_for = query
-        .requests
-        .values()
-        .any(|request| matches!(request.scope, Scope::Links | Scope::Quorum));
+    let is_asked_for = query.requests.values().any(|request| request.scope == Scope::Links);
     query.is_network_wide()
         || is_asked_for
         || (cx.members.is_hidden(peer) && !query.requests.contains_key(&peer))
 }
 
-/// A validator asks its links about themselves, unless NAT leaves it too few. A follower has its upstreams search for it.
+/// A validator asks its links about themselves. A follower has its upstreams search for it.
 fn scope_for_links(cx: &Cx, query: &Query) -> Option<Scope> {
     if !cx.is_follower() {
-        let epoch = cx.members.current_epoch();
-        let needs_help = query.urgent_since.is_some()
-            && query.is_network_wide()
-            && cx.members.is_out_of_reach()
-            && !quorum::is_large(epoch)
-            && !cx.complete_quorum(epoch, cx.live_peers());
-        return Some(if needs_help { Scope::Quorum } else { Scope::Local });
+        return Some(Scope::Local);
     }
     let relayed = query.requests.values().filter_map(|request| match request.scope {
-        Scope::Network { hops, .. } => hops.min(MAX_HOPS).checked_sub(1),
+        Scope::Network { hops } => hops.min(MAX_HOPS).checked_sub(1),
         _ => None,
     });
     let own = query.is_own().then_some(MAX_HOPS);
-    Some(Scope::Network { hops: own.or(relayed.max())?, is_urgent: query.urgent_since.is_some() })
+    Some(Scope::Network { hops: own.or(relayed.max())? })
 }
 
 /// The admitted validators to which a validator has no live link, in order.

@@ -83,8 +83,6 @@ pub struct View {
     pub is_partitioned: bool,
     /// True if no validator behind NAT has ever linked to this process, though the roster has an address for it. So it is with a spare.
     pub(crate) is_unreached: bool,
-    /// The upstream whose summary a follower passes on. None is closer to the validators, so these form no ring.
-    pub(crate) best_upstream: Option<swell_types::PeerId>,
     /// True if the chain has told this node a slot that is a jump beyond its peers'. It may take their blocks for expired.
     pub(crate) is_ahead: bool,
     /// True if no validator admits this node any more, so that it hears of no block.
@@ -93,8 +91,6 @@ pub struct View {
     latest: Slot,
     /// A slot that over a third of the stake is in, or has passed. Blocks may expire by it.
     pub proven: Slot,
-    /// The latest slot that any one peer has named. It may be a lie.
-    pub(crate) named: Slot,
     /// A slot that an honest peer has once reached. It is beyond the current one while the chain replays.
     pub(crate) reached: Slot,
     /// This node's own slot expires blocks only up to about this one.
@@ -211,14 +207,6 @@ impl Monitor {
 
     pub fn withdrawals(&self) -> &[(Slot, u64)] {
         self.unknown_sets.withdrawals()
-    }
-
-    /// When every proposer of a slot had answered that it was too late to sign for it.
-    pub fn passed_at(&self, members: &Membership, slot: Slot) -> Option<Time> {
-        match &self.source {
-            Source::Peers(peers) => peers.passed_at(members, slot),
-            Source::Upstreams(_) => None,
-        }
     }
 
     /// Takes a tick, a change of links, or a message.

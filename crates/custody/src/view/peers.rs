@@ -101,18 +101,6 @@ impl Peers {
         self.records.values().filter_map(|record| record.setup.as_ref())
     }
 
-    /// When every proposer of a slot had answered that it was too late to sign for it.
-    pub fn passed_at(&self, members: &Membership, slot: Slot) -> Option<Time> {
-        let too_late = members.calendar().after(slot, members.calendar().leeway);
-        let proposers = members.proposers(slot);
-        let mut others = proposers.iter().filter(|&&key| key != members.key());
-        let last = others.try_fold(Time::ZERO, |last, key| {
-            let answer = self.records.get(&members.find(key)?)?.answer?;
-            (answer.state.slot >= too_late).then_some(answer.heard_at.max(last))
-        });
-        last.filter(|_| !proposers.is_empty() && !members.is_untold(slot))
-    }
-
     /// Has at least this many links polled at the next tick.
     pub fn poll_soon(&mut self, count: usize) {
         self.extra_polls = self.extra_polls.max(count);

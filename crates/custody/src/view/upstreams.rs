@@ -145,7 +145,6 @@ impl Upstreams {
         self.best = best.map(|it| it.0);
 
         let mut new = cx.view;
-        new.best_upstream = self.best.map(|at| PeerId(at as u32));
         new.is_partitioned = !best.is_some_and(|it| supports(it) && !it.1.lacks_headers);
         if let Some(least) = heard.iter().map(|it| it.1.slot).min() {
             (new.latest, new.least) = (least, Some(least));

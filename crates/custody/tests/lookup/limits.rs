@@ -28,7 +28,7 @@ fn with_follower() -> Network {
 }
 
 fn header_at(net: &Network, at: usize, root: Root) -> Result<Option<Header>, Absence> {
-    net.nodes[at].custody.header(net.now, &net.nodes[at].members, root)
+    net.nodes[at].custody.header(net.now, &net.nodes[at].members, root, None).map_err(Absence::from)
 }
 
 #[test]
@@ -43,12 +43,14 @@ fn a_follower_learns_that_its_upstream_is_cut_off_while_the_chain_waits_in_its_f
 #[test]
 fn a_followers_backlog_does_not_delay_expired() {
     let mut net = with_follower();
+    net.advance(0..5, 500);
+    net.run(5.0);
     net.handle(4, Input::Disk(DiskNews::Tombstones(vec![root(0)])));
     for number in 1..100 {
         net.handle(4, Input::Fetch(root(number), net.now + Duration::from_secs(60)));
     }
     for _ in 0..8 {
-        assert_eq!(net.get(4, root(0), None, 2.0), Err(Absence::Expired));
+        assert_eq!(net.get(4, root(0), Some(1), 2.0), Err(Absence::Expired));
     }
 }
 
@@ -65,6 +67,12 @@ fn a_follower_calls_an_old_block_expired_of_which_only_a_part_is_left() {
     });
     net.advance(0..5, 500);
     net.run(5.0);
+    assert_eq!(
+        net.get(4, large.root(), Some(1), 3.0),
+        Err(Absence::Missing),
+        "its time is not over"
+    );
+    net.run(600.0);
     assert_eq!(net.get(4, large.root(), Some(1), 3.0), Err(Absence::Expired));
 }
 
@@ -80,7 +88,7 @@ fn a_follower_does_not_call_a_block_expired_that_its_upstream_is_about_to_fetch(
         }
         true
     });
-    assert_eq!(net.get(4, root(0), Some(1), 2.0), Err(Absence::CatchingUp));
+    assert_eq!(net.get(4, root(0), Some(1), 2.0), Err(Absence::Missing));
 }
 
 #[test]
@@ -168,11 +176,12 @@ fn after_deletion(count: usize) -> Network {
 }
 
 #[test]
-#[should_panic(expected = "it says to ask again")]
-fn known_issue_n_keep8_a_node_with_no_peers_left_calls_a_block_that_it_has_deleted_expired() {
+fn a_node_with_no_peers_left_calls_a_block_that_it_has_deleted_expired() {
     let mut net = after_deletion(4);
+    net.advance(0..4, 500);
+    net.run(5.0);
     net.stop(1..4);
-    assert!(net.get(0, root(0), None, 30.0) == Err(Absence::Expired), "it says to ask again");
+    assert_eq!(net.get(0, root(0), Some(1), 30.0), Err(Absence::Expired));
 }
 
 #[test]
@@ -180,6 +189,12 @@ fn a_sole_validator_that_lacks_the_set_in_force_says_to_ask_again() {
     let mut net = after_deletion(1);
     net.advance_in(0..1, 6, 5);
     assert_eq!(net.get(0, root(0), None, 2.0), Err(Absence::CatchingUp));
+}
+
+#[test]
+fn a_sole_validator_whose_set_has_no_last_slot_does_not_say_expired() {
+    let answer = after_deletion(1).get(0, root(0), None, 2.0);
+    assert_eq!(answer, Err(Absence::Missing));
 }
 
 #[test]

@@ -227,7 +227,7 @@ impl Network {
         slot: Option<Slot>,
         seconds: f64,
     ) -> Result<(), Absence> {
-        let (began_at, until) = (self.now, self.now + Duration::from_secs_f64(seconds));
+        let until = self.now + Duration::from_secs_f64(seconds);
         self.nodes[at].answered.remove(&root);
         self.handle(at, Input::Fetch(root, until + 2 * TICK));
         self.handle(at, Input::Asked(root, slot));
@@ -237,7 +237,7 @@ impl Network {
                 return Ok(());
             }
         }
-        Err(self.nodes[at].custody.absence(&self.nodes[at].members, root, slot, began_at..self.now))
+        Err(self.nodes[at].custody.absence(self.now, &self.nodes[at].members, root, slot))
     }
 
     pub fn view(&self, at: usize) -> &View {

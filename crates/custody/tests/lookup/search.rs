@@ -103,49 +103,49 @@ fn a_search_ends_with_its_client_even_in_a_ring_of_followers() {
     assert_eq!(net.nodes[1].wanted, []);
 }
 
+/// Has slot 1 expire everywhere.
+fn outlive_first_slot(net: &mut Network) {
+    net.advance(0..net.nodes.len(), 500);
+    net.run(5.0);
+}
+
 #[test]
-fn expired_takes_the_nodes_own_tombstone_or_those_of_over_a_third() {
+fn expired_takes_a_named_slot_whoever_has_deleted_the_block() {
     use Absence::{Expired, Missing};
-    for (deleted, answers) in [
-        (&[0][..], [Expired; 2]),
-        (&[4], [Missing, Expired]),
-        (&[1], [Missing; 2]),
-        (&[1, 2], [Expired; 2]),
-    ] {
+    for deleted in [&[][..], &[0], &[4], &[1, 2], &[0, 1, 2, 3, 4]] {
         let mut net = deleted_at(deleted);
-        assert_eq!(
-            [0, 4].map(|at| net.get(at, root(0), None, 1.5)),
-            answers.map(Err),
-            "{deleted:?}"
-        );
+        outlive_first_slot(&mut net);
+        for (slot, answer) in [(None, Missing), (Some(1), Expired), (Some(499), Missing)] {
+            let answers = [0, 4].map(|at| net.get(at, root(0), slot, 1.5));
+            assert_eq!(answers, [Err(answer); 2], "{deleted:?}, {slot:?}");
+        }
     }
 }
 
 #[test]
-fn neither_silence_nor_an_earlier_reply_counts_towards_expired() {
+fn peers_silence_neither_causes_nor_delays_expired() {
     let mut net = deleted_at(&[0, 1, 2, 3, 4]);
-    assert_eq!([0, 4].map(|at| net.get(at, root(0), None, 0.25)), [Err(Absence::Expired); 2]);
+    outlive_first_slot(&mut net);
     net.tamper = Box::new(|from, _, _| !(2..4).contains(&from));
-    net.run(0.25);
     for seconds in [0.25, 30.0] {
-        assert_eq!(
-            [0, 4].map(|at| net.get(at, root(0), None, seconds)),
-            [Err(Absence::CatchingUp); 2]
-        );
+        for (slot, answer) in [(None, Absence::Missing), (Some(1), Absence::Expired)] {
+            assert_eq!([0, 4].map(|at| net.get(at, root(0), slot, seconds)), [Err(answer); 2]);
+        }
     }
 }
 
 #[test]
 fn a_false_offer_holds_back_expired_for_12_s_at_most() {
     let mut net = deleted_at(&[0]);
+    outlive_first_slot(&mut net);
     net.tamper = Box::new(|from, _, message| {
         if let (3, Lookup::Found { found }) = (from, message) {
             (found.reply, found.commitment) = (Reply::Have, Some(block(0).commitment()));
         }
         true
     });
-    assert_eq!(net.get(0, root(0), None, 11.0), Err(Absence::CatchingUp));
-    assert_eq!(net.get(0, root(0), None, 2.0), Err(Absence::Expired));
+    assert_eq!(net.get(0, root(0), Some(1), 11.0), Err(Absence::Missing));
+    assert_eq!(net.get(0, root(0), Some(1), 2.0), Err(Absence::Expired));
 }
 
 #[test]
@@ -190,15 +190,12 @@ fn a_block_over_the_limit_takes_an_honest_holder_or_a_certificate() {
 }
 
 #[test]
-fn behind_nat_expired_takes_the_quorums_of_over_a_third() {
+fn behind_nat_expired_takes_a_named_slot_too() {
     let mut net = Network::new(validators(15, 8), &[], |_, _| {});
     net.handle(14, Input::Disk(DiskNews::Tombstones(vec![root(0)])));
-    net.run(5.0);
+    outlive_first_slot(&mut net);
     for seconds in [0.25, 2.0, 2.25, 15.0] {
-        assert_eq!(net.get(14, root(0), None, seconds), Err(Absence::Expired));
+        assert_eq!(net.get(14, root(0), Some(1), seconds), Err(Absence::Expired));
+        assert_eq!(net.get(14, root(0), None, seconds), Err(Absence::Missing));
     }
-    // Only five of those with addresses still hear the others behind NAT.
-    net.tamper = Box::new(|from, to, _| !((8..14).contains(&from) && to >= 5));
-    net.run(0.25);
-    assert_eq!(net.get(14, root(0), None, 5.0), Err(Absence::CatchingUp));
 }

@@ -80,8 +80,16 @@ fn edit_lookup(behaviour: Behaviour, message: &mut Lookup, role: &Role, rng: &mu
         (FalseReplies, Lookup::Found { found }) => {
             use Reply::*;
             // The liars agree on the reply for each root, so that their stake adds up.
-            let replies =
-                [Expired, Expired, Expired, Have, Fetching, NotFound, Unsure, Part { chunks: 1 }];
+            let replies = [
+                NotFound,
+                NotFound,
+                NotFound,
+                Have,
+                Fetching,
+                NotFound,
+                Unsure,
+                Part { chunks: 1 },
+            ];
             found.reply = replies[usize::from(found.root.as_bytes()[0]) % replies.len()];
             found.has_certificate = rng.random();
             if let Some(commitment) = found.commitment.take_if(|_| rng.random()) {

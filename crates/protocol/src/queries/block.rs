@@ -99,7 +99,7 @@ impl Get {
             }
             return Step::Wait(or_recall(self.renew_at.min(self.deadline)));
         }
-        Step::Reply(match (known.absence(root, slot, self.began), self.doubt) {
+        Step::Reply(match (known.absence(root, slot), self.doubt) {
             (Err(Reason::Unreadable), _) if now < self.deadline + grace => {
                 return Step::Wait(or_recall(self.deadline + grace));
             }

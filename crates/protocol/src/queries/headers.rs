@@ -27,7 +27,7 @@ pub(super) fn slot_blocks(cx: &Cx, slot: Slot, term: Term) -> Step {
         Err(reason) if !(list.knows_all_proposers && list.unheard.is_empty()) => {
             wait_or_refuse(known, reason, term)
         }
-        _ if known.is_slot_expired(slot, may_lack.is_ok()) => Step::Reply(Reply::Expired),
+        _ if known.is_slot_expired(slot) => Step::Reply(Reply::Expired),
         _ => Step::Reply(Reply::SlotBlocks(Box::new(list))),
     }
 }

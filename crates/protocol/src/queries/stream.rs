@@ -99,7 +99,7 @@ impl Reading {
         match known.may_lack_header(Some(slot), term.asked_at) {
             Err(_) if now < term.deadline => Step::AwaitLists(term.next_look(now)),
             Err(reason) => Step::Reply(Reply::Retry(reason)),
-            Ok(()) if known.is_slot_expired(slot, true) => Step::Reply(Reply::Expired),
+            Ok(()) if known.is_slot_expired(slot) => Step::Reply(Reply::Expired),
             Ok(()) => {
                 let since = if let Phase::Over(since) = self.phase { since } else { now };
                 self.phase = Phase::Over(since);

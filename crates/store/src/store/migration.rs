@@ -15,7 +15,7 @@ use crate::disk::{Disk, remove_if_there};
 use crate::format3::{ASIDE, OBSOLETE_NAMES, OBSOLETE_SUFFIXES, checksum, clock, read_words};
 use crate::index::Index;
 use crate::mutex::locked;
-use crate::retention;
+use crate::{format5, retention};
 
 impl Store {
     /// Converts the small files that are still in format 3. What fails is left for the next start.
@@ -70,7 +70,9 @@ impl Store {
     fn delete_obsolete(&self) -> io::Result<()> {
         let is_obsolete = |name: &&String| {
             let suffix = name.trim_start_matches(|it: char| it.is_ascii_digit());
-            OBSOLETE_NAMES.contains(&name.as_str()) || OBSOLETE_SUFFIXES.contains(&suffix)
+            OBSOLETE_NAMES.contains(&name.as_str())
+                || *name == format5::OLD_TOMBSTONES
+                || OBSOLETE_SUFFIXES.contains(&suffix)
         };
         self.disk
             .list()?

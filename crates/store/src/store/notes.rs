@@ -4,7 +4,6 @@
 //! and stays due. Only the ages, the rates and the proposers may be lost, since that costs no promise.
 
 use std::io;
-use std::sync::atomic::Ordering::Relaxed;
 
 use swell_protocol::custody::DiskNews;
 use swell_protocol::{ClaimKey, LinkRates, PublicKey, Slot, Span};
@@ -138,24 +137,9 @@ impl Store {
 
     fn read_tombstones(&self) -> io::Result<()> {
         let tombstones = locked(&self.tombstones).read(&*self.disk)?;
-        self.note_full_ring();
         self.custody.index().on_tombstones(&tombstones);
         self.announce(DiskNews::Tombstones(tombstones));
         Ok(())
-    }
-
-    fn note_full_ring(&self) {
-        self.has_old_tombstones.store(locked(&self.tombstones).is_full(), Relaxed);
-    }
-
-    /// True if more roots have been deleted than [`DiskNews::Tombstones`] names. It does not touch the disk.
-    pub fn has_old_tombstones(&self) -> bool {
-        self.has_old_tombstones.load(Relaxed)
-    }
-
-    /// Reads whether a root has ever been deleted.
-    pub fn is_old_tombstone(&self, root: swell_codec::Root) -> io::Result<bool> {
-        crate::tombstones::contain(&*self.disk, root)
     }
 
     pub(crate) fn read_pins(&self) {
@@ -178,7 +162,6 @@ impl Store {
         }
         let witness = self.witness.flush(disk, seal);
         let tombstones = locked(&self.tombstones).flush(disk);
-        self.note_full_ring();
         let rates = locked(&self.hints).rates.take();
         if let Some(rates) = rates {
             log("rates", rates::write(disk, seal, rates));

@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use swell_codec::{Commitment, Root};
 
-use super::repair::Slots;
 use super::{Control, Field, List, Malformed, Sink, wire_enum, wire_struct};
 use crate::{ChainId, Header, PublicKey, Receipt, Signature, Slot};
 
@@ -36,10 +35,6 @@ wire_enum! {
         11 => Linked { set: u64, positions: List<u16, MAX_LINKED> },
         /// The first slots of the sender's validator sets that are over and still retained. Each is sent once on a link.
         12 => PastSets { first_slots: List<Slot, PAST_SETS_PER_MESSAGE> },
-        /// Asks a proposer, a relay or an upstream whether that proposer can still bring a block for this slot.
-        13 => AskPassed { proposer: PublicKey, slot: Slot },
-        /// The answer to `AskPassed`.
-        14 => Passed { proposer: PublicKey, slot: Slot, turn: Turn },
         /// What `PastSets` does not say. It follows every change, and opens a link unless it is empty.
         20 => SetNotes { notes: SetNotes },
     }
@@ -152,27 +147,6 @@ impl Statement {
     }
 }
 
-wire_enum! {
-    /// What has become of a proposer's slot.
-    pub enum Turn {
-        /// The sender cannot find out.
-        0 => Unknown,
-        /// It has this block.
-        1 => Taken { header: Box<Header> },
-        /// The proposer has signed that it has no block for these slots, and will have none.
-        2 => Unused { slots: Slots, signature: Signature },
-    }
-}
-
-impl Turn {
-    /// The bytes that are signed for [`Unused`](Self::Unused).
-    pub fn signed_bytes(chain: &ChainId, slots: Slots) -> Vec<u8> {
-        let mut bytes = [&b"swell unused"[..], &chain.0].concat();
-        slots.write(&mut super::primitives::Into(&mut bytes));
-        bytes
-    }
-}
-
 wire_struct! {
     /// A question about one root.
     #[derive(Copy)]
@@ -197,11 +171,7 @@ wire_enum! {
         /// Ask all linked validators.
         2 => Links,
         /// Search as for a client. Only followers ask this, and it passes through `hops` more of them.
-        /// An urgent asker needs only the replies in order to call the block expired.
-        3 => Network { hops: u8, is_urgent: bool },
-        /// Ask all linked validators at once, and reply with their conclusion, as to a follower. A
-        /// validator behind NAT asks this if its own links are too few to call a block expired.
-        4 => Quorum,
+        3 => Network { hops: u8 },
     }
 }
 
@@ -224,7 +194,7 @@ wire_struct! {
 }
 
 wire_enum! {
-    /// What a node has of a root. A validator tells a validator of itself, and a follower of the network.
+    /// What a node has of a root. A follower is never told `Part` or `NotFound`, since it asks about the whole network.
     #[derive(Copy)]
     pub enum Reply {
         /// It can serve enough chunks for the verdict.
@@ -233,21 +203,10 @@ wire_enum! {
         1 => Part { chunks: u32 },
         /// It has found a holder, and is fetching the block for the asker.
         2 => Fetching,
-        /// The block's retention has ended.
-        3 => Expired,
         /// It has no chunk.
         4 => NotFound,
-        /// It cannot say: its disk is partly unread or is being refilled, or its own peers have yet to reply.
+        /// It cannot say: its disk is partly unread or is being refilled, or it still searches for a follower.
         5 => Unsure,
-        /// Like `Expired` or `NotFound`, but it keeps a record of this validator's pin of the root.
-        6 => Pinned { owner: PublicKey, is_deleted: bool },
-    }
-}
-
-impl Scope {
-    /// True if the asker needs only the replies in order to call the block expired.
-    pub fn is_urgent(self) -> bool {
-        matches!(self, Self::Network { is_urgent: true, .. } | Self::Quorum)
     }
 }
 

@@ -136,46 +136,21 @@ impl Slots {
 }
 
 wire_struct! {
-    /// What may be concluded if a list of blocks lacks a header.
+    /// The state in which the sender has given a list of blocks.
     #[derive(Copy)]
     pub struct Coverage {
-        /// The slots for which the sender has not heard a quorum.
-        pub unheard: Slots,
-        /// The slots that may have a certified block which the list lacks.
-        pub unproven: Slots,
-        /// The sender's slot, if a validator set is about to end or has just ended. Otherwise the last of all.
-        pub slot: Slot,
-        /// The slot in which the sender began with an empty disk, while it may lack what its key had signed for.
-        pub emptied_in: Option<Slot>,
+        /// True if it has read a quorum's lists since its last start, pause or cut, and has fetched what they showed.
+        pub is_caught_up: bool,
         /// Earlier slots were deleted under a shorter retention.
         pub deleted_before: Slot,
-        /// The first slot of which the sender owes a block, if a fast chain has outrun that.
-        pub owed_from: Option<Slot>,
-        /// Another process or disk with the sender's key may have signed receipts for earlier slots, or with none for any.
-        pub signer_from: Option<Slot>,
-        /// True if the sender hears of new blocks only from lists.
+        /// True if it hears of new blocks only from lists.
         pub is_outside: bool,
     }
 }
 
 impl Coverage {
-    /// That of a list which has every certified block.
-    pub const FULL: Self = Self {
-        unheard: Slots::NONE,
-        unproven: Slots::NONE,
-        slot: Slot::MAX,
-        emptied_in: None,
-        deleted_before: 0,
-        owed_from: None,
-        signer_from: Some(0),
-        is_outside: false,
-    };
-
-    /// True if a later list of the same sender may cover more.
-    pub fn may_grow(self) -> bool {
-        self.signer_from.is_none()
-            || Self { owed_from: None, signer_from: Some(0), ..self } != Self::FULL
-    }
+    /// That of a member of the set in a calm network.
+    pub const FULL: Self = Self { is_caught_up: true, deleted_before: 0, is_outside: false };
 }
 
 wire_struct! {
@@ -257,10 +232,6 @@ wire_enum! {
         25 => Prolonged { slots: Slots },
         /// The sender has only these chunks of a block that it offers. They are enough for a `Confirm`.
         26 => Part { nonce: [u8; 16], root: Root, chunks: crate::IndexSet },
-        /// The sender cannot reach a quorum, and asks the receiver to read one's lists afresh.
-        30 => AskSurvey { nonce: u64 },
-        /// The answer, once it has. It has some recent headers that the sender has heard of, and does not list yet.
-        31 => Surveyed { nonce: u64, headers: List<Header, HEADERS_PER_RELAYED_PAGE> },
     }
 }
 

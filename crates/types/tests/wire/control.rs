@@ -40,7 +40,6 @@ fn lookups(header: Header, receipt: &Receipt) -> Vec<(&'static str, Control)> {
         has_certificate: true,
     });
     let receipts = List(vec![receipt.clone()]);
-    let passed = |turn| Lookup::Passed { proposer: key, slot: 300, turn };
     named(vec![
         ("Lookup::Setup", Lookup::Setup { setup }),
         ("Lookup::Poll", Lookup::Poll { nonce, is_urgent: true }),
@@ -58,10 +57,6 @@ fn lookups(header: Header, receipt: &Receipt) -> Vec<(&'static str, Control)> {
                 },
             },
         ),
-        ("Lookup::AskPassed", Lookup::AskPassed { proposer: header.proposer, slot: 300 }),
-        ("Lookup::Passed", passed(Turn::Unused { slots: Slots { start: 3, end: 301 }, signature })),
-        ("Lookup::Passed, taken", passed(Turn::Taken { header: header.into() })),
-        ("Lookup::Passed, unknown", passed(Turn::Unknown)),
         ("Lookup::PollVia", Lookup::PollVia { target: key, nonce }),
         ("Lookup::PollFor", Lookup::PollFor { asker: key, nonce }),
         ("Lookup::Signed", Lookup::Signed { statement, signature }),
@@ -82,16 +77,7 @@ fn repairs(header: Header) -> Vec<(&'static str, Control)> {
     let term = Term { slot: Some(300), left_ms: 9000 };
     let body = Body::Confirm { life: 9, blocks: List(vec![(root, term)]) };
     let letter = Letter { from: header.proposer, to: header.proposer, nonce, stamp: 5, body };
-    let coverage = Coverage {
-        unheard: Slots::onwards(300),
-        unproven: Slots { start: 7, end: 9 },
-        slot: 301,
-        emptied_in: Some(8),
-        deleted_before: 2,
-        owed_from: Some(3),
-        signer_from: Some(4),
-        is_outside: true,
-    };
+    let coverage = Coverage { is_caught_up: false, deleted_before: 2, is_outside: true };
     let route = Route { asker: header.proposer, lister: header.proposer, id: 5 };
     let page = RelayedPage { route, items: items.clone(), sequel: Sequel::Limited { coverage } };
     named(vec![
@@ -108,8 +94,6 @@ fn repairs(header: Header) -> Vec<(&'static str, Control)> {
         ("Repair::Shown", Repair::Shown { root, digest: [7; 32] }),
         ("Repair::AskMember", Repair::AskMember),
         ("Repair::Member", Repair::Member { slot: 7 }),
-        ("Repair::AskSurvey", Repair::AskSurvey { nonce: 9 }),
-        ("Repair::Surveyed", Repair::Surveyed { nonce: 9, headers: List(vec![header]) }),
         ("Repair::Prolonged", Repair::Prolonged { slots: Slots { start: 7, end: 1012 } }),
         ("Repair::Part", Repair::Part { nonce, root, chunks: (2..5).into() }),
         ("Repair::Check", Repair::Check { root }),

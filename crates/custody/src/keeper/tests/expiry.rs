@@ -211,13 +211,17 @@ fn a_far_header_on_the_disk_is_not_given_and_ends_with_its_time() {
 }
 
 #[test]
-fn a_liars_header_for_an_unnamed_round_is_not_passed_on_and_delays_no_answer() {
+fn a_liars_header_for_an_unnamed_round_is_not_passed_on_and_is_refused_once_the_chain_names_another()
+ {
     let mut net = without_schedule(4);
     let root = supplied(&mut net, [3]);
     net.advance(10);
     net.tamper = lists_for::<2>;
     net.run(60);
+    let key = net.config(0).key.public();
     for node in 0..3 {
+        assert_eq!(slot_of(&net, node, root), Err(Absence::CatchingUp));
+        net.call(node, |_, _, members| _ = members.name(2, key));
         assert_eq!(slot_of(&net, node, root), Ok(None));
     }
 }
@@ -441,19 +445,17 @@ fn a_node_that_has_only_its_lane_signs_when_asked() {
 }
 
 #[test]
-fn a_listed_header_over_the_limit_is_not_denied_until_a_quorum_lacks_it() {
+fn a_listed_header_over_the_limit_is_not_missing_until_a_quorums_lists_are_read() {
     let mut net = Net::new(4, 0, |config| {
         let key = swell_types::SecretKey::from_bytes(blake3::hash(&0_usize.to_le_bytes()).into());
         config.max_block_bytes = if config.key.public() == key.public() { 9000 } else { 1000 };
     });
     let root = net.block(5000);
     net.publish(root, [0]);
-    net.stop(1);
+    (1..3).for_each(|node| net.stop(node));
     net.advance(10);
     net.restart(3);
-    net.wait_until_ready(3);
-    net.run(5);
-    assert_eq!(slot_of(&net, 3, root), Err(Absence::CatchingUp));
+    assert!(!net.run_until(30, |net| slot_of(net, 3, root) != Err(Absence::CatchingUp)));
     net.start(1);
     assert!(net.run_until(30, |net| slot_of(net, 3, root) == Ok(None)));
 }

@@ -1,8 +1,8 @@
-//! What a node may conclude from its peers' lists.
+//! What a node learns from its peers' lists, and what it says until it has read them.
 
-mod disputes;
-mod doubts;
 mod followers;
+mod gaps;
+mod unjudged;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -80,24 +80,48 @@ fn split(net: &mut Net, side: Range<usize>) {
     net.end_links();
 }
 
-/// What a get that names no slot says after a second.
-fn absence(net: &mut Net, node: usize, root: Root) -> Absence {
-    let began_at = net.now;
-    net.input(node, Input::Fetch(root, began_at + Duration::from_secs(2)));
-    net.input(node, Input::Asked(root, None));
+/// What a get says after a second.
+fn absence(net: &mut Net, node: usize, root: Root, slot: Option<u64>) -> Absence {
+    net.input(node, Input::Fetch(root, net.now + Duration::from_secs(2)));
+    net.input(node, Input::Asked(root, slot));
     net.run(1);
     let (custody, members) = net.nodes[node].process.as_ref().unwrap();
-    custody.absence(members, root, None, began_at..net.now)
+    custody.absence(net.now, members, root, slot)
+}
+
+/// For 40 s, the nodes say that a header is missing only while they do not hold it. None calls its slot expired.
+#[track_caller]
+fn assert_says_what_it_has(net: &mut Net, nodes: Range<usize>, root: Root, slot: u64) {
+    for _ in 0..160 {
+        for node in nodes.clone() {
+            let (custody, members) = net.nodes[node].process.as_ref().unwrap();
+            let keeper = custody.keeper();
+            let holds = keeper.facts(root, members).header.or(keeper.candidates.latest(root));
+            assert!(holds.is_none() || net.header(node, root) != Ok(None), "{node} omits it");
+            assert!(!custody.is_slot_expired(net.now, members, slot), "{node} calls it expired");
+            assert_ne!(custody.absence(net.now, members, root, Some(slot)), Absence::Expired);
+        }
+        net.tick();
+    }
+}
+
+#[track_caller]
+fn assert_soon_known(net: &mut Net, nodes: Range<usize>, root: Root) {
+    let knows =
+        |net: &Net, node| matches!(net.header(node, root), Ok(Some(_))) && knows_headers(net, node);
+    let unsure = |net: &Net| nodes.clone().find(|&node| !knows(net, node));
+    assert!(net.run_until(12, |net| unsure(net).is_none()), "refused by {:?}", unsure(net));
 }
 
 /// A block that every node has had and deleted.
 fn expired(net: &mut Net) -> Root {
-    let root = published(net, 0..net.nodes.len());
+    let (slot, root) = (net.slot, published(net, 0..net.nodes.len()));
     for _ in 0..7 {
         net.advance(20);
         net.run(4);
     }
-    assert_eq!(absence(net, 1, root), Absence::Expired);
+    let answers = [Some(slot), None].map(|it| absence(net, 1, root, it));
+    assert_eq!(answers, [Absence::Expired, Absence::Missing]);
     net.run(2);
     root
 }
@@ -227,7 +251,9 @@ fn no_side_of_a_large_set_denies_a_block_that_the_other_could_certify() {
         net.run(5);
         net.publish(old, 0..side.start);
         let new = published(&mut net, 0..side.start);
-        assert_eq!(absence(&mut net, 139, old), Absence::CatchingUp);
+        for slot in [None, Some(net.slot)] {
+            assert_eq!(absence(&mut net, 139, old, slot), Absence::Missing);
+        }
         assert!(side.clone().all(|node| net.header(node, new).is_err()));
         split(&mut net, 0..0);
         assert!(net.run_until(15, |net| {
@@ -282,21 +308,20 @@ fn leavers_that_hear_only_each_other_deny_no_header() {
 }
 
 #[test]
-fn a_new_set_does_not_end_the_doubt_about_the_last_ones_blocks() {
+fn a_new_set_gets_the_last_ones_headers_once_a_cut_has_ended() {
     let mut net = Net::new(7, 0, by_default);
     net.replace_sets(&[(0, 0..7), (10, 5..7)], false);
     split(&mut net, 5..7);
     let root = published(&mut net, 0..5);
     net.run(5);
     net.advance(20);
-    assert!(!net.run_until(30, |net| net.header(6, root).is_ok()));
+    assert_says_what_it_has(&mut net, 6..7, root, 1);
     split(&mut net, 0..0);
-    assert!(net.run_until(30, |net| knows_headers(net, 6)));
-    assert!(net.header(6, root).unwrap().is_some());
+    assert_soon_known(&mut net, 6..7, root);
 }
 
 #[test]
-fn a_new_set_that_has_not_heard_the_last_denies_none_of_its_blocks() {
+fn a_new_set_that_started_out_of_the_last_ones_reach_gets_its_headers() {
     let mut net = Net::new(6, 1, by_default);
     net.replace_sets(&[(0, 0..3), (10, 3..6)], false);
     (3..6).for_each(|node| net.stop(node));
@@ -305,10 +330,9 @@ fn a_new_set_that_has_not_heard_the_last_denies_none_of_its_blocks() {
     split(&mut net, 0..3);
     (3..6).for_each(|node| net.start(node));
     (3..6).for_each(|node| net.wait_until_ready(node));
-    assert!(!net.run_until(30, |net| (3..6).any(|node| net.header(node, root).is_ok())));
+    assert_says_what_it_has(&mut net, 3..6, root, 1);
     split(&mut net, 0..0);
-    assert!(net.run_until(30, |net| (3..6).all(|node| knows_headers(net, node))));
-    assert!((3..6).all(|node| net.header(node, root).unwrap().is_some()));
+    assert_soon_known(&mut net, 3..6, root);
 }
 
 #[test]
@@ -333,7 +357,7 @@ fn a_wiped_node_that_gets_its_set_late_waits_for_that_sets_blocks() {
 }
 
 #[test]
-fn a_signer_that_is_refilling_its_disk_denies_no_block() {
+fn a_republished_block_is_not_expired_while_its_only_signer_in_reach_refills() {
     let mut net = Net::new(3, 0, short_slots);
     let root = expired(&mut net);
     net.cut(2);
@@ -351,7 +375,9 @@ fn a_signer_that_is_refilling_its_disk_denies_no_block() {
     };
     net.nodes[2].is_cut_off = false;
     net.run(5);
-    assert_eq!(absence(&mut net, 2, root), Absence::CatchingUp);
+    for slot in [None, Some(net.slot)] {
+        assert_ne!(absence(&mut net, 2, root, slot), Absence::Expired);
+    }
 }
 
 #[test]
@@ -365,7 +391,33 @@ fn a_block_that_was_supplied_again_is_not_expired_while_its_holder_is_down() {
         net.stop(3);
         split(&mut net, 0..0);
         net.run(5);
-        assert_eq!(absence(&mut net, 1, root), Absence::CatchingUp);
-        assert_eq!(absence(&mut net, 1, other), Absence::Expired);
+        for slot in [None, Some(net.slot)] {
+            assert_eq!(absence(&mut net, 1, root, slot), Absence::Missing);
+        }
+        assert_eq!(absence(&mut net, 1, other, Some(141)), Absence::Expired);
     }
+}
+
+#[test]
+fn a_recovering_node_tells_no_peer_that_it_lacks_a_block() {
+    use swell_types::wire::lookup::{Find, Reply, Scope};
+    let mut net = Net::new(4, 0, by_default);
+    let reply = |net: &mut Net| {
+        net.nodes[2].delayed_mail = Some(Vec::new());
+        let find = Find { root: unknown(), stamp: 0, scope: Scope::Local };
+        net.send(2, 3, Lookup::Find { find });
+        net.nodes[2].delayed_mail.take().unwrap().into_iter().find_map(|(_, it)| match *it {
+            Control::Lookup { message: Lookup::Found { found } } => Some(found.reply),
+            _ => None,
+        })
+    };
+    net.run(1);
+    assert_eq!(reply(&mut net), Some(Reply::NotFound));
+    split(&mut net, 2..4);
+    net.input(3, Input::Outdated);
+    net.run(30);
+    assert_eq!(reply(&mut net), Some(Reply::Unsure));
+    split(&mut net, 0..0);
+    net.run(5);
+    assert_eq!(reply(&mut net), Some(Reply::NotFound));
 }

@@ -354,7 +354,7 @@ fn a_get_just_after_another_does_not_inherit_its_progress() {
     net.input(1, crate::Input::Fetch(root, net.now));
     net.input(1, crate::Input::Asked(root, Some(1)));
     let (custody, members) = net.nodes[1].process.as_ref().unwrap();
-    let absence = custody.absence(members, root, Some(1), net.now..net.now);
+    let absence = custody.absence(net.now, members, root, Some(1));
     assert_eq!(absence, swell_types::Absence::Expired);
 }
 

@@ -46,29 +46,30 @@ fn a_debt_is_open_again_once_its_confirmers_disks_have_died() {
 }
 
 #[test]
-fn a_header_over_the_limit_withholds_a_live_slots_list_only_until_a_quorum_lacks_it() {
+fn a_header_over_the_limit_withholds_only_a_past_slots_list_and_only_until_lists_are_read() {
     let mut net = Net::new(4, 0, |config| {
         let key = SecretKey::from_bytes(blake3::hash(&0_usize.to_le_bytes()).into());
         config.max_block_bytes = if config.key.public() == key.public() { 9000 } else { 1000 };
     });
-    let doubts = |net: &Net| {
+    let lag = |net: &Net| {
         let (custody, members) = net.nodes[3].process.as_ref().unwrap();
-        custody.knows_headers(net.now, members, 1).is_err()
+        custody.knows_headers(net.now, members, 1).err()
     };
     net.run(5);
-    net.stop(1);
     let root = net.block(5000);
     net.publish(root, [0]);
-    net.run(30);
-    assert!(doubts(&net));
-    net.start(1);
-    assert!(net.run_until(3, |net| !doubts(net)));
-    assert!(!net.run_until(200, doubts));
+    let is_unjudged = |net: &Net| net.header(3, root).is_err();
+    assert!(net.run_until(30, is_unjudged));
+    assert_eq!(lag(&net), None, "the current slot's list is withheld");
+    net.advance(1);
+    assert_eq!(lag(&net), Some(crate::Lag::Unjudged));
+    assert!(net.run_until(3, |net| lag(net).is_none()));
+    assert!(!net.run_until(200, |net| lag(net).is_some()));
 }
 
 fn is_expired(net: &Net, node: usize, slot: Slot) -> bool {
     let (custody, members) = net.nodes[node].process.as_ref().unwrap();
-    custody.is_slot_expired(net.now, members, slot, true)
+    custody.is_slot_expired(net.now, members, slot)
 }
 
 #[test]
@@ -120,10 +121,8 @@ fn a_deleted_slot_stays_expired_while_all_replay() {
     }
 }
 
-/// The others get the same inputs as when that validator is only down, and then they must say *expired*.
 #[test]
-#[should_panic(expected = "no peer in reach has seen it")]
-fn known_issue_republished_a_get_does_not_call_a_cut_off_proposers_new_block_expired() {
+fn a_get_does_not_call_a_cut_off_proposers_new_block_expired() {
     let mut net = Net::new(4, 0, only_slots_count);
     let root = published(&mut net, 0..4);
     net.advance(120);
@@ -135,8 +134,10 @@ fn known_issue_republished_a_get_does_not_call_a_cut_off_proposers_new_block_exp
     net.input(1, Input::Asked(root, None));
     net.run(5);
     let (custody, members) = net.nodes[1].process.as_ref().unwrap();
-    let absence = custody.absence(members, root, None, since..net.now);
-    assert!(absence != swell_types::Absence::Expired, "no peer in reach has seen it");
+    let answers =
+        [None, Some(net.slot), Some(1)].map(|it| custody.absence(net.now, members, root, it));
+    use swell_types::Absence::{Expired, Missing};
+    assert_eq!(answers, [Missing, Missing, Expired]);
 }
 
 #[test]

@@ -152,7 +152,7 @@ impl Net {
 
     pub fn header(&self, node: usize, root: Root) -> Result<Option<Header>, Absence> {
         let (custody, members) = self.nodes[node].process.as_ref().unwrap();
-        custody.header(self.now, members, root)
+        Ok(custody.header(self.now, members, root, None)?)
     }
 
     pub fn listing(&self, node: usize, root: Root) -> Option<Listing> {

@@ -316,6 +316,6 @@ fn a_slot_that_an_earlier_process_has_deleted_is_not_expired_once_its_block_is_b
     net.wait_until_ready(3);
     assert!(net.hold([3], root));
     let (custody, members) = net.nodes[3].process.as_ref().unwrap();
-    let is_expired = |slot| custody.is_slot_expired(net.now, members, slot, true);
+    let is_expired = |slot| custody.is_slot_expired(net.now, members, slot);
     assert_eq!([0, 1].map(is_expired), [true, false]);
 }

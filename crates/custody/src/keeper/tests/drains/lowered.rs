@@ -111,7 +111,7 @@ fn an_earlier_published_block_is_owed_for_its_whole_term() {
         live(&mut net, 250);
         assert!(lists(&net, 1, root) && matches!(net.header(1, root), Ok(Some(_))));
         let (custody, members) = net.nodes[1].process.as_ref().unwrap();
-        assert!(!custody.is_slot_expired(net.now, members, 1, true));
+        assert!(!custody.is_slot_expired(net.now, members, 1));
         assert!(drains(&mut net, 3));
         live(&mut net, 1800);
         assert!(!net.hold(0..4, root));

@@ -1,4 +1,4 @@
-//! What a follower may conclude from its upstreams' lists.
+//! What a follower learns from its upstreams' lists, and what it says until it has read them.
 
 use std::collections::VecDeque;
 
@@ -7,7 +7,7 @@ use swell_types::{Checked, FollowerId, Membership, Slot};
 
 use super::super::drains::lowered::lower;
 use super::super::expiry::{named_and_published, without_schedule};
-use super::disputes::published_to_those_told;
+use super::unjudged::published_to_those_told;
 use super::*;
 use crate::{Custody, DiskJob, DiskNews, Output};
 
@@ -135,7 +135,7 @@ impl Tree {
         for _ in 0..8 {
             let Follower { custody, members, .. } = &self.followers[node - FIRST];
             if !custody.needs_check(self.net.now, members, asked_at) {
-                return Ok(custody.header(self.net.now, members, root)?.map(|it| it.slot));
+                return Ok(custody.header(self.net.now, members, root, None)?.map(|it| it.slot));
             }
             self.input(node, Input::ReadLists);
             self.tick();
@@ -201,7 +201,7 @@ fn a_follower_hears_of_a_header_whose_block_its_upstream_lacks() {
 }
 
 #[test]
-fn a_follower_gives_no_older_header_while_it_cannot_judge_a_later_one() {
+fn a_follower_gives_the_header_that_it_has_while_it_cannot_judge_a_later_one() {
     let mut tree = Tree::new(without_schedule(4));
     tree.net.stop(3);
     let (node, key) = (tree.follow(&[2, 3]), tree.net.config(0).key.public());
@@ -213,7 +213,9 @@ fn a_follower_gives_no_older_header_while_it_cannot_judge_a_later_one() {
     published_to_those_told(&mut tree.net, root, 3);
     tree.net.advance(10);
     tree.run(5);
-    assert_eq!(tree.header(node, root), Err(Absence::CatchingUp));
+    assert_eq!(tree.header(node, root), Ok(Some(1)));
+    let Follower { custody, members, .. } = &tree.followers[0];
+    assert_eq!(custody.header(tree.net.now, members, root, Some(2)), Err(crate::Lag::Unjudged));
 }
 
 #[test]
@@ -228,7 +230,7 @@ fn a_follower_does_not_deny_a_header_that_its_upstream_cannot_judge() {
 }
 
 #[test]
-fn a_follower_rules_out_a_header_that_its_upstream_has() {
+fn a_follower_refuses_its_upstreams_unnamed_header_once_its_chain_names_another() {
     let mut tree = Tree::new(without_schedule(4));
     let sentry = tree.follow(&[3]);
     let node = tree.follow(&[sentry]);
@@ -236,6 +238,9 @@ fn a_follower_rules_out_a_header_that_its_upstream_has() {
     let root = named_and_published(&mut tree.net, 0..1);
     tree.net.advance(10);
     tree.run(15);
+    assert_eq!([sentry, node].map(|node| tree.header(node, root)), [Err(Absence::CatchingUp); 2]);
+    let other = tree.net.config(1).key.public();
+    tree.followers.iter_mut().for_each(|it| _ = it.members.name(6, other));
     assert_eq!([sentry, node].map(|node| tree.header(node, root)), [Ok(None); 2]);
 }
 
@@ -255,14 +260,15 @@ fn a_follower_does_not_go_by_an_upstream_that_has_fallen_behind() {
 }
 
 #[test]
-fn a_follower_denies_nothing_before_its_upstream_has_noticed_a_cut() {
+fn a_follower_has_the_headers_of_its_upstreams_unnoticed_cut_within_seconds() {
     for depth in 0..2 {
         let mut tree = Tree::new(Net::new(4, 0, by_default));
         let node = (0..=depth).fold(3, |upstream, _| tree.follow(&[upstream]));
         tree.net.nodes[3].delayed_mail = Some(Vec::new());
         let root = published(&mut tree.net, 0..3);
-        assert!(tree.header(node, root) != Ok(None), "it is denied");
+        tree.run(2);
         tree.net.release(3);
+        tree.run(6);
         assert_eq!([root, unknown()].map(|it| tree.header(node, it)), [Ok(Some(1)), Ok(None)]);
     }
 }
@@ -275,9 +281,11 @@ fn a_follower_whose_chain_lags_denies_no_header_of_a_later_slot() {
     let root = published(&mut tree.net, 0..4);
     tree.net.nodes[3].followers.values_mut().for_each(Vec::clear);
     tree.net.pause(Duration::from_millis(1));
-    tree.input(node, Input::ReadLists);
+    // A new link has its list read.
+    tree.mail.push_back((node, Report::LinkUp(PeerId(0))));
+    tree.deliver();
     let Follower { custody, members, .. } = &tree.followers[0];
-    assert_eq!(custody.header(tree.net.now, members, root), Err(Absence::CatchingUp));
+    assert_eq!(custody.header(tree.net.now, members, root, None), Err(crate::Lag::NotCaughtUp));
     tree.run(5);
     assert_eq!(tree.header(node, root), Ok(Some(9)));
 }
@@ -304,11 +312,11 @@ fn a_follower_gives_a_past_header_while_its_upstream_refills() {
     tree.tick();
     assert!(!is_ready(&tree.net, 3));
     assert_eq!(tree.header(node, root), Ok(Some(1)));
-    assert_eq!(tree.header(node, unknown()), Err(Absence::CatchingUp));
+    assert_eq!(tree.header(node, unknown()), Ok(None));
 }
 
 #[test]
-fn a_follower_denies_a_header_beside_an_upstream_that_makes_no_survey() {
+fn a_follower_answers_beside_an_upstream_that_hears_no_validator() {
     for upstreams in [[2, 3], [3, 2]] {
         let mut tree = Tree::new(Net::new(4, 0, by_default));
         let sentry = tree.follow(&upstreams);
@@ -319,10 +327,9 @@ fn a_follower_denies_a_header_beside_an_upstream_that_makes_no_survey() {
 }
 
 #[test]
-#[should_panic(expected = "it is denied")]
-fn known_issue_upstream_omits_a_follower_denies_nothing_while_an_upstream_is_down() {
+fn a_follower_gets_a_header_that_one_upstream_omits_from_the_other() {
     let mut tree = Tree::new(Net::new(4, 0, by_default));
-    // Node 3 stands for a liar: it never lists the block, and has no doubt.
+    // Node 3 stands for a liar: it never lists the block, and says that it has caught up.
     tree.net.tamper = |_, ends, message| {
         if let (3, Control::Repair { message: Repair::Page { items, .. } }) = (ends.1, message)
             && let swell_types::wire::repair::Items::Blocks { headers, .. } = items
@@ -332,9 +339,8 @@ fn known_issue_upstream_omits_a_follower_denies_nothing_while_an_upstream_is_dow
         ends
     };
     let root = published(&mut tree.net, 0..3);
-    tree.net.stop(2);
-    let node = tree.follow(&[2, 3]);
-    assert!(tree.header(node, root) != Ok(None), "it is denied");
+    let nodes = [tree.follow(&[3]), tree.follow(&[3, 2])];
+    assert_eq!(nodes.map(|node| tree.header(node, root)), [Ok(None), Ok(Some(1))]);
 }
 
 #[test]
@@ -382,4 +388,48 @@ fn a_follower_accepts_a_longer_retentions_unnamed_header_once_all_upstreams_list
     tree.net.nodes[3].is_cut_off = false;
     tree.run(40);
     assert_eq!(tree.header(node, root), Ok(Some(1)));
+}
+
+#[test]
+fn a_follower_gets_the_header_of_a_round_that_its_upstream_has_skipped() {
+    let mut tree = Tree::new(without_schedule(20));
+    let (node, root) = (tree.follow(&[19]), tree.net.block(100));
+    published_to_those_told(&mut tree.net, root, 19);
+    tree.net.advance(3);
+    tree.run(5);
+    assert_eq!(tree.header(node, root), Ok(Some(1)));
+}
+
+#[test]
+fn the_block_of_a_proposer_that_was_cut_off_or_lagged_reaches_everybody_however_late() {
+    for (count, is_cut_off) in [(4, true), (4, false), (140, true)] {
+        let mut tree = Tree::new(Net::new(count, 0, by_default));
+        let far = (1..count).find(|it| !tree.net.linked(0).contains(it)).unwrap_or(3);
+        let sentry = tree.follow(&[far]);
+        let (node, root) = (tree.follow(&[sentry]), tree.net.block(100));
+        tree.net.nodes[0].is_cut_off = is_cut_off;
+        tree.net.slot = 7;
+        (1..count).for_each(|node| tree.net.tell(node, 7));
+        tree.run(5);
+        assert_eq!(tree.header(node, root), Ok(None));
+        tree.net.nodes[0].is_cut_off = false;
+        tree.run(31);
+        tree.net.slot = 1;
+        tree.net.publish(root, [0]);
+        tree.net.advance(6);
+        tree.run(12);
+        assert_eq!([sentry, node].map(|it| tree.header(it, root)), [Ok(Some(1)); 2], "{count}");
+    }
+}
+
+#[test]
+fn a_follower_does_not_wait_twice_for_an_upstream_that_ends_no_list() {
+    let mut tree = Tree::new(Net::new(4, 0, by_default));
+    tree.net.cut(3);
+    tree.net.wipe(3);
+    let node = tree.follow(&[1, 3]);
+    // The leap makes the follower read its upstreams' lists again.
+    tree.net.advance(10);
+    tree.run(1);
+    assert_eq!(tree.header(node, unknown()), Ok(None));
 }

@@ -52,7 +52,7 @@ impl Liar {
                 found.reply = Reply::Have
             }
             Control::Lookup { message: Lookup::Found { found } } => {
-                (found.reply, found.header, found.commitment) = (Reply::Expired, None, None);
+                (found.reply, found.header, found.commitment) = (Reply::NotFound, None, None);
             }
             Control::Repair { message: Repair::Page { items, sequel, .. } } => match items {
                 Items::Blocks { headers, .. } if boasts => {

@@ -1,6 +1,6 @@
 //! One state of the search: the network, the chain's true slot, and the promises so far.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
@@ -109,7 +109,6 @@ struct Facts {
     /// The term of the published block, from its publication.
     published: Option<Term>,
     /// When each get began.
-    gets: BTreeMap<(usize, Root), Time>,
     has_lost_disk: bool,
     /// There is none once the sequence has ended.
     actions_left: Option<u32>,
@@ -151,7 +150,6 @@ impl World {
             backups: Vec::new(),
             promises: Vec::new(),
             published: None,
-            gets: BTreeMap::new(),
             has_lost_disk: false,
             actions_left: Some(depth),
             breach: None,
@@ -233,7 +231,6 @@ impl Facts {
             }
             Get(node, block) => {
                 let root = self.roots[block as usize];
-                self.gets.insert((node, root), self.net.now);
                 self.net.input(node, Input::Fetch(root, self.net.now + 5 * SECOND));
                 self.net.input(node, Input::Asked(root, self.slot_of(root)));
             }
@@ -297,7 +294,6 @@ impl Facts {
         self.net.slot = slot;
         self.net.restart(node);
         self.net.slot = truth;
-        self.gets.retain(|&(at, _), _| at != node);
         self.begin_repair(node);
     }
 
@@ -579,8 +575,7 @@ impl Facts {
         // Where only slots count, a node takes its chain's word at once.
         let is_misled = self.trusts_false_slot(node)
             || (self.chain == Chain::OnlySlots && self.has_false_slot(node));
-        let wait = self.gets.get(&(node, root)).copied().unwrap_or(self.net.now)..self.net.now;
-        let says = |slot| custody.absence(members, root, slot, wait.clone()) == answer;
+        let says = |slot| custody.absence(self.net.now, members, root, slot) == answer;
         (owes || (is_retained && answer == Absence::Expired))
             && !is_misled
             && (says(None) || says(self.slot_of(root)))

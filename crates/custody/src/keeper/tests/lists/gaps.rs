@@ -1,4 +1,4 @@
-//! Whose lists vouch for a slot. Each test shows a refusal in place of a wrong answer, and that the refusal ends.
+//! What a node says while a header is out of its reach, and how soon it has the header afterwards.
 
 use swell_types::{Roster, Schedule, Slot, Told};
 
@@ -39,21 +39,15 @@ fn lists_slot(net: &Net, node: usize, slot: Slot) -> bool {
     custody.knows_headers(net.now, members, slot).is_ok()
 }
 
+/// For 40 s, no node says that the header is missing.
 #[track_caller]
-fn assert_never_denied(net: &mut Net, nodes: Range<usize>, root: Root) {
+fn assert_never_missing(net: &mut Net, nodes: Range<usize>, root: Root) {
     let denier = |net: &Net| nodes.clone().find(|&node| net.header(node, root) == Ok(None));
-    assert!(!net.run_until(40, |net| denier(net).is_some()), "denied by {:?}", denier(net));
-}
-
-#[track_caller]
-fn assert_soon_known(net: &mut Net, nodes: Range<usize>, root: Root) {
-    let knows = |net: &Net, node| gives_header(net, node, root) && knows_headers(net, node);
-    let unsure = |net: &Net| nodes.clone().find(|&node| !knows(net, node));
-    assert!(net.run_until(12, |net| unsure(net).is_none()), "refused by {:?}", unsure(net));
+    assert!(!net.run_until(40, |net| denier(net).is_some()), "missing at {:?}", denier(net));
 }
 
 #[test]
-fn a_cut_in_a_sets_last_slot_leaves_that_slot_in_doubt() {
+fn the_next_set_gets_the_header_of_a_last_slot_in_which_it_was_cut_off() {
     let mut net = Net::new(7, 0, with_used_disk);
     net.replace_sets(&[(0, 0..4), (10, 3..7)], false);
     net.advance(8);
@@ -64,10 +58,10 @@ fn a_cut_in_a_sets_last_slot_leaves_that_slot_in_doubt() {
     net.advance(1);
     split(&mut net, 0..3);
     (0..3).for_each(|node| net.release(node));
-    assert_never_denied(&mut net, 3..7, root);
+    assert_says_what_it_has(&mut net, 3..7, root, 9);
     net.advance(5);
-    assert_never_denied(&mut net, 3..7, root);
-    assert!((3..7).all(|node| lists_slot(&net, node, 11) && !lists_slot(&net, node, 9)));
+    assert_says_what_it_has(&mut net, 3..7, root, 9);
+    assert!((3..7).all(|node| lists_slot(&net, node, 11)));
     split(&mut net, 0..0);
     assert_soon_known(&mut net, 3..7, root);
 }
@@ -86,18 +80,17 @@ fn a_set_that_is_switched_off_after_its_last_slot_has_closed_leaves_no_doubt() {
 }
 
 #[test]
-fn a_joiner_reads_the_old_sets_lists_as_its_own_set_begins() {
+fn a_joiner_has_the_old_sets_last_header_within_two_seconds() {
     let mut net = Net::new(5, 0, with_used_disk);
     net.replace_sets(&[(0, 0..4), (2, 0..5)], false);
     let root = published(&mut net, 0..4);
     net.pause(Duration::from_millis(1));
     net.advance(1);
-    assert_never_denied(&mut net, 4..5, root);
-    assert_soon_known(&mut net, 4..5, root);
+    assert!(net.run_until(2, |net| gives_header(net, 4, root)));
 }
 
 #[test]
-fn joiners_do_not_vouch_for_a_set_whose_blocks_they_do_not_list() {
+fn a_joiner_that_has_caught_up_with_joiners_gets_the_old_sets_headers_later() {
     let mut net = Net::new(8, 0, with_used_disk);
     net.replace_sets(&[(0, 0..4), (10, 4..8)], false);
     net.stop(7);
@@ -106,7 +99,7 @@ fn joiners_do_not_vouch_for_a_set_whose_blocks_they_do_not_list() {
     net.run(10);
     split(&mut net, 0..4);
     net.start(7);
-    assert_never_denied(&mut net, 7..8, root);
+    assert_says_what_it_has(&mut net, 7..8, root, 1);
     split(&mut net, 0..0);
     assert_soon_known(&mut net, 7..8, root);
 }
@@ -129,24 +122,19 @@ fn restore_a_signer(is_noticed: bool) -> (Net, Root) {
 }
 
 #[test]
-fn a_copied_disk_completes_no_quorum_for_the_slots_before_its_start() {
-    let (mut net, root) = restore_a_signer(true);
-    assert_never_denied(&mut net, 2..5, root);
-    net.restart(2);
-    assert_never_denied(&mut net, 2..5, root);
-    split(&mut net, 0..0);
-    assert_soon_known(&mut net, 2..5, root);
+fn a_header_that_a_signers_restored_disk_lacks_is_missing_only_until_another_signer_returns() {
+    for is_noticed in [true, false] {
+        let (mut net, root) = restore_a_signer(is_noticed);
+        assert_says_what_it_has(&mut net, 2..5, root, 2);
+        net.restart(2);
+        assert_says_what_it_has(&mut net, 2..5, root, 2);
+        split(&mut net, 0..0);
+        assert_soon_known(&mut net, 2..5, root);
+    }
 }
 
 #[test]
-#[should_panic(expected = "denied by")]
-fn known_issue_w138_a_snapshot_completes_no_quorum_for_the_slots_before_its_start() {
-    let (mut net, root) = restore_a_signer(false);
-    assert_never_denied(&mut net, 2..5, root);
-}
-
-#[test]
-fn disks_that_have_stood_by_deny_no_block_of_their_twins() {
+fn disks_that_have_stood_by_get_their_twins_headers_from_the_last_holder() {
     let mut net = with_stakes(&[1; 4], 0, first_has_every_turn());
     let spares = Vec::from_iter((0..3).map(|node| net.nodes[node].disk.clone()));
     let root = published(&mut net, 0..4);
@@ -156,15 +144,15 @@ fn disks_that_have_stood_by_deny_no_block_of_their_twins() {
         net.restart_with(node, disk);
         [true, false].into_iter().for_each(|it| net.input(node, Input::Standby(it)));
     }
-    assert_never_denied(&mut net, 0..3, root);
+    assert_says_what_it_has(&mut net, 0..3, root, 1);
     (0..3).for_each(|node| net.restart(node));
-    assert_never_denied(&mut net, 0..3, root);
+    assert_says_what_it_has(&mut net, 0..3, root, 1);
     net.start(3);
     assert_soon_known(&mut net, 0..4, root);
 }
 
 #[test]
-fn an_emptied_signer_completes_no_quorum_for_the_slots_before_its_start() {
+fn a_header_that_an_emptied_signer_lacks_is_missing_only_until_another_signer_returns() {
     for has_earlier_block in [true, false] {
         let mut net = with_stakes(&[10, 20, 20, 25, 25], 0, first_has_every_turn());
         let earlier = has_earlier_block.then(|| published(&mut net, 0..5));
@@ -175,15 +163,13 @@ fn an_emptied_signer_completes_no_quorum_for_the_slots_before_its_start() {
         split(&mut net, 0..2);
         replace_disk(&mut net, 2);
         (3..5).for_each(|node| net.start(node));
-        assert_never_denied(&mut net, 2..5, root);
+        assert_says_what_it_has(&mut net, 2..5, root, 2);
         net.restart(2);
-        assert_never_denied(&mut net, 2..5, root);
+        assert_says_what_it_has(&mut net, 2..5, root, 2);
         net.advance(10);
         net.run(2);
         for node in 2..5 {
-            assert!(
-                is_ready(&net, node) && lists_slot(&net, node, 9) && !lists_slot(&net, node, 2)
-            );
+            assert!(is_ready(&net, node) && lists_slot(&net, node, 9));
             assert!(earlier.is_none_or(|root| gives_header(&net, node, root)));
         }
         split(&mut net, 0..0);
@@ -237,11 +223,11 @@ fn behind_nat_one_liars_list_is_not_a_quorums() {
         let root = published(&mut net, 0..6);
         net.stop(0);
         if restarts {
-            net.restart(6)
+            net.restart(6);
+            assert_never_missing(&mut net, 6..7, root);
         } else {
-            net.run(1)
+            assert_says_what_it_has(&mut net, 6..7, root, 1);
         }
-        assert_never_denied(&mut net, 6..7, root);
         net.start(0);
         assert_soon_known(&mut net, 6..7, root);
     }
@@ -284,7 +270,7 @@ fn behind_nat_a_node_whose_clock_is_ahead_denies_nothing() {
     net.run(10);
     net.tell(7, 3600);
     let root = published(&mut net, 0..7);
-    assert_never_denied(&mut net, 7..8, root);
+    assert_never_missing(&mut net, 7..8, root);
     net.tell(7, 1);
     assert_soon_known(&mut net, 7..8, root);
 }
@@ -295,7 +281,7 @@ fn a_node_that_was_told_a_false_slot_denies_nothing() {
     net.tell(3, 5000);
     net.run(1);
     let root = published(&mut net, 0..3);
-    assert_never_denied(&mut net, 3..4, root);
+    assert_never_missing(&mut net, 3..4, root);
     assert!(!lists_slot(&net, 3, 1));
     net.tell(3, 1);
     assert_soon_known(&mut net, 3..4, root);
@@ -308,7 +294,7 @@ fn an_emptied_validator_with_most_of_the_stake_rules_out_no_header_by_itself() {
     net.advance(12);
     net.stop(2);
     replace_disk(&mut net, 3);
-    assert_never_denied(&mut net, 3..4, root);
+    assert_never_missing(&mut net, 3..4, root);
     net.start(2);
     assert_soon_known(&mut net, 3..4, root);
 }
@@ -321,7 +307,7 @@ fn a_running_validator_that_is_a_quorum_takes_no_unnamed_header_on_the_rests_wor
     let root = named_and_published(&mut net, 0..1);
     net.advance(10);
     assert!(!net.run_until(20, |net| gives_header(net, 1, root)));
-    assert_eq!(net.header(1, root), Ok(None));
+    assert_eq!(net.header(1, root), Err(Absence::CatchingUp));
 }
 
 #[test]
@@ -344,7 +330,7 @@ fn a_slot_that_peers_have_deleted_under_a_shorter_retention_is_expired() {
     net.restart(3);
     net.wait_until_ready(3);
     let (custody, members) = net.nodes[3].process.as_ref().unwrap();
-    let is_expired = |slot| custody.is_slot_expired(net.now, members, slot, true);
+    let is_expired = |slot| custody.is_slot_expired(net.now, members, slot);
     assert!(is_expired(20) && !is_expired(90));
 }
 
@@ -377,12 +363,12 @@ fn a_node_that_holds_its_lane_does_not_call_the_block_missing_while_it_is_cut_of
     net.wait_until_ready(15);
     assert!(net.nodes[15].disk.roots.contains_key(&root) && !net.hold([15], root));
     net.cut(15);
-    assert_eq!(absence(&mut net, 15, root), Absence::CatchingUp);
+    assert_eq!(absence(&mut net, 15, root, None), Absence::CatchingUp);
     (0..15).for_each(|node| net.stop(node));
     (0..15).for_each(|node| net.wipe(node));
     net.nodes[15].is_cut_off = false;
     net.run(1);
-    assert!((0..60).any(|_| absence(&mut net, 15, root) == Absence::Missing));
+    assert!((0..60).any(|_| absence(&mut net, 15, root, None) == Absence::Missing));
 }
 
 #[test]
@@ -397,7 +383,9 @@ fn an_emptied_signer_that_is_ready_makes_no_republished_block_expired() {
     net.wipe(1);
     net.start(3);
     net.wait_until_ready(1);
-    assert_eq!([1, 3].map(|node| absence(&mut net, node, root)), [Absence::CatchingUp; 2]);
+    for slot in [None, Some(net.slot)] {
+        assert_eq!([1, 3].map(|node| absence(&mut net, node, root, slot)), [Absence::Missing; 2]);
+    }
 }
 
 #[test]
@@ -416,7 +404,7 @@ fn a_validator_that_is_a_quorum_denies_no_block_that_its_spare_may_have_signed_f
             net.call(3, |custody, now, members| custody.on_twin(now, members));
         }
         net.run(2);
-        assert_never_denied(&mut net, 3..4, root);
+        assert_never_missing(&mut net, 3..4, root);
         net.start(2);
         assert_soon_known(&mut net, 3..4, root);
     }
@@ -445,7 +433,7 @@ fn a_node_that_is_cut_off_in_mid_block_does_not_call_it_missing() {
     net.report(3, Report::Header(Box::new(header)));
     net.report(3, Report::Chunks(commitment, chunks));
     net.cut(3);
-    assert_eq!(absence(&mut net, 3, root), Absence::CatchingUp);
+    assert_eq!(absence(&mut net, 3, root, None), Absence::CatchingUp);
 }
 
 #[test]
@@ -462,12 +450,11 @@ fn a_node_that_validators_behind_nat_cannot_reach_relies_on_its_links() {
     assert_soon_known(&mut net, 0..1, root);
     split(&mut net, 0..3);
     net.run(1);
-    assert_never_denied(&mut net, 0..1, unknown());
+    assert_never_missing(&mut net, 0..1, unknown());
 }
 
 #[test]
-#[should_panic(expected = "denied by")]
-fn known_issue_large_liars_a_node_that_is_cut_off_with_liars_denies_no_header() {
+fn a_node_that_is_cut_off_with_liars_has_the_headers_soon_after() {
     let mut net = Net::new(140, 0, by_default);
     net.run(5);
     // The last node's 40 companions say that they are linked to everybody.
@@ -482,5 +469,25 @@ fn known_issue_large_liars_a_node_that_is_cut_off_with_liars_denies_no_header() 
     split(&mut net, 99..140);
     let root = published(&mut net, 0..99);
     net.run(10);
-    assert_never_denied(&mut net, 139..140, root);
+    assert_says_what_it_has(&mut net, 139..140, root, 1);
+    split(&mut net, 0..0);
+    assert_soon_known(&mut net, 139..140, root);
+}
+
+#[test]
+fn a_cut_does_not_make_a_node_ready_without_the_blocks_that_it_was_fetching() {
+    let mut net = Net::new(7, 0, by_default);
+    net.stop(5);
+    let root = published(&mut net, [0, 1, 2, 3, 4, 6]);
+    net.advance(10);
+    (0..5).for_each(|node| net.nodes[node].withholds = true);
+    net.wipe(6);
+    net.start(5);
+    net.run(2);
+    split(&mut net, 5..7);
+    assert!(!net.run_until(120, |net| is_ready(net, 6)));
+    (0..5).for_each(|node| net.nodes[node].withholds = false);
+    split(&mut net, 0..0);
+    net.wait_until_ready(6);
+    assert!(net.hold([6], root));
 }

@@ -4,6 +4,7 @@ use swell_types::{Checked, Roster, Told};
 
 use super::super::expiry::{named_and_published, without_schedule};
 use super::*;
+use crate::Lag;
 
 /// Has the first nodes take a block. The others see its header, and are not told its proposer.
 pub fn published_to_those_told(net: &mut Net, root: Root, told: usize) {
@@ -14,15 +15,34 @@ pub fn published_to_those_told(net: &mut Net, root: Root, told: usize) {
     (told..net.nodes.len()).for_each(|node| net.report(node, Report::Header(Box::new(header))));
 }
 
-/// Asks as a client does until there is an answer, and gives that header's slot.
-fn first_answer(net: &mut Net, node: usize, root: Root, _slot: u64) -> Option<u64> {
+/// Asks as a client does until there is an answer, and gives the header's slot.
+fn first_answer(net: &mut Net, node: usize, root: Root) -> Option<u64> {
     for _ in 0..40 {
         if let Ok(header) = net.header(node, root) {
             return header.map(|header| header.slot);
         }
+        net.input(node, Input::ReadLists);
         net.tick();
     }
     panic!("there is no answer");
+}
+
+fn header_in(net: &Net, node: usize, root: Root, slot: u64) -> Result<bool, Lag> {
+    let (custody, members) = net.nodes[node].process.as_ref().unwrap();
+    Ok(custody.header(net.now, members, root, Some(slot))?.is_some())
+}
+
+fn list_lag(net: &Net, node: usize, slot: u64) -> Option<Lag> {
+    let (custody, members) = net.nodes[node].process.as_ref().unwrap();
+    custody.knows_headers(net.now, members, slot).err()
+}
+
+fn name(net: &mut Net, node: usize, slot: u64, proposer: usize) {
+    let key = net.config(proposer).key.public();
+    net.call(node, |custody, now, members| {
+        members.name(slot, key);
+        custody.on_chain(now, members);
+    });
 }
 
 #[test]
@@ -34,7 +54,7 @@ fn a_node_that_skips_a_round_does_not_deny_its_block() {
         let root = net.block(100);
         published_to_those_told(&mut net, root, told);
         (0..slots).for_each(|_| net.advance(1));
-        assert_eq!(first_answer(&mut net, count - 1, root, 1), Some(1), "{told} of {count}");
+        assert_eq!(first_answer(&mut net, count - 1, root), Some(1), "{told} of {count}");
     }
 }
 
@@ -46,31 +66,46 @@ fn in_a_large_set_those_that_skip_a_round_do_not_speak_for_their_links() {
     (0..6).for_each(|_| net.advance(1));
     net.tick();
     for node in 100..110 {
-        assert_eq!(first_answer(&mut net, node, root, 1), Some(1));
+        assert_eq!(first_answer(&mut net, node, root), Some(1));
     }
 }
 
 #[test]
-fn a_node_that_skips_a_round_gives_no_older_header_of_its_bytes() {
+fn a_node_that_skips_a_round_soon_gives_the_later_header_of_its_bytes() {
     let mut net = without_schedule(7);
     let root = named_and_published(&mut net, 0..7);
     net.advance(1);
     net.tick();
     published_to_those_told(&mut net, root, 6);
     net.advance(1);
-    assert_eq!(first_answer(&mut net, 6, root, 2), Some(2));
+    assert_eq!(
+        [1, 2, 3].map(|it| header_in(&net, 6, root, it)),
+        [Ok(true), Err(Lag::Unjudged), Ok(false)]
+    );
+    assert!(net.run_until(4, |net| header_in(net, 6, root, 2) == Ok(true)));
+    assert_eq!(first_answer(&mut net, 6, root), Some(2));
+    assert_eq!(header_in(&net, 6, root, 1), Ok(true));
 }
 
 #[test]
-fn a_header_that_only_its_signer_lists_is_ruled_out() {
-    for count in [4, 140] {
+fn a_header_that_too_few_list_is_unjudged_until_the_chain_names_a_proposer() {
+    for (count, told) in [(4, 1), (7, 2), (140, 1)] {
         let mut net = without_schedule(count);
-        net.stop(1);
-        let root = net.block(100);
-        published_to_those_told(&mut net, root, 1);
+        let (root, last) = (net.block(100), count - 1);
+        published_to_those_told(&mut net, root, told);
+        assert_eq!(list_lag(&net, last, 1), None, "the current slot's list is withheld");
         (0..6).for_each(|_| net.advance(1));
-        net.run(5);
-        assert_eq!(first_answer(&mut net, count - 1, root, 1), None);
+        for _ in 0..20 {
+            net.input(last, Input::ReadLists);
+            net.tick();
+            assert_eq!(header_in(&net, last, root, 1), Err(Lag::Unjudged));
+            assert_eq!([1, 2].map(|it| list_lag(&net, last, it)), [Some(Lag::Unjudged), None]);
+        }
+        for (node, proposer, answer) in [(last, 0, Some(1)), (last - 1, 1, None)] {
+            name(&mut net, node, 1, proposer);
+            assert_eq!(net.header(node, root).map(|it| it.map(|it| it.slot)), Ok(answer));
+            assert_eq!(list_lag(&net, node, 1), None);
+        }
     }
 }
 
@@ -133,18 +168,6 @@ fn restored_signers_do_not_rule_out_a_header_that_another_signer_lists() {
 }
 
 #[test]
-fn validators_that_have_run_throughout_rule_out_a_round_that_two_have_entered() {
-    let mut net = without_schedule(7);
-    net.run(5);
-    net.advance(1);
-    let root = named_and_published(&mut net, 0..2);
-    net.advance(6);
-    net.restart(6);
-    net.run(10);
-    assert_eq!([5, 6].map(|node| first_answer(&mut net, node, root, 2)), [None; 2]);
-}
-
-#[test]
 fn a_block_over_the_limit_is_taken_as_soon_as_one_of_its_holders_is_read() {
     let mut net = Net::new(8, 0, by_default);
     net.configure = |config| config.max_block_bytes = 100;
@@ -164,7 +187,7 @@ fn restarts_do_not_withhold_a_header_whose_bytes_two_validators_have_seen_again(
     net.advance(6);
     (5..7).for_each(|node| net.restart(node));
     net.run(10);
-    assert_eq!([2, 6].map(|node| first_answer(&mut net, node, root, 2)), [Some(1); 2]);
+    assert_eq!([2, 6].map(|node| first_answer(&mut net, node, root)), [Some(1); 2]);
 }
 
 /// A large set in which three in ten stay linked, and end no list.
@@ -181,12 +204,11 @@ fn with_silent_links() -> Net {
 }
 
 #[test]
-#[should_panic(expected = "it takes longer")]
-fn known_issue_slow_survey_a_large_set_denies_a_header_within_a_second_beside_silent_links() {
+fn a_large_set_denies_a_header_within_a_second_beside_silent_links() {
     let mut net = with_silent_links();
     for node in 1..20 {
         let asked_at = net.now;
-        assert_eq!(first_answer(&mut net, node, unknown(), 1), None);
+        assert_eq!(first_answer(&mut net, node, unknown()), None);
         assert!(net.now - asked_at <= Duration::from_secs(1), "it takes longer");
     }
 }
@@ -194,11 +216,11 @@ fn known_issue_slow_survey_a_large_set_denies_a_header_within_a_second_beside_si
 #[test]
 fn a_large_set_denies_a_header_while_three_in_ten_are_silent_or_down() {
     let mut net = with_silent_links();
-    assert_eq!(first_answer(&mut net, 1, unknown(), 1), None);
+    assert_eq!(first_answer(&mut net, 1, unknown()), None);
     (98..140).for_each(|node| net.stop(node));
     net.run(10);
     let asked_at = net.now;
-    assert_eq!(first_answer(&mut net, 2, unknown(), 1), None);
+    assert_eq!(first_answer(&mut net, 2, unknown()), None);
     assert!(net.now - asked_at <= Duration::from_secs(1));
 }
 
@@ -212,6 +234,32 @@ fn a_validator_that_relies_on_its_links_denies_a_header_while_some_are_down() {
         }
         (1..3).for_each(|node| net.stop(node));
         net.run(20);
-        assert_eq!(first_answer(&mut net, count - 1, unknown(), 1), None);
+        assert_eq!(first_answer(&mut net, count - 1, unknown()), None);
+    }
+}
+
+#[test]
+fn a_node_has_the_headers_of_a_cut_that_it_has_not_noticed_within_seconds() {
+    let cuts: [(usize, usize, super::super::rig::Tamper); 2] = [
+        (8, 4, |_, ends, message| cut(ends, message, |it| [2, 3, 7].contains(&it))),
+        (140, 0, |_, ends, message| cut(ends, message, |it| it < 85)),
+    ];
+    fn cut(ends: (usize, usize), message: &mut Control, side: fn(usize) -> bool) -> (usize, usize) {
+        if side(ends.0) != side(ends.1) {
+            *message = Repair::Located { id: 0, positions: Default::default() }.into();
+        }
+        ends
+    }
+    for (count, hidden, tamper) in cuts {
+        let mut net = Net::new(count, hidden, by_default);
+        net.run(5);
+        net.tamper = tamper;
+        let root = published(
+            &mut net,
+            if count == 8 { vec![0, 1, 4, 5, 6] } else { Vec::from_iter(85..140) },
+        );
+        assert_says_what_it_has(&mut net, 7..8, root, 1);
+        net.tamper = |_, ends, _| ends;
+        assert_soon_known(&mut net, 0..count, root);
     }
 }
