@@ -14,7 +14,7 @@ use super::repairing::{DIALS_PER_TICK, PAUSE};
 use super::saving::owner;
 use crate::cx::{Cx, LINGER};
 use crate::ledger::Entry;
-use crate::repair::Need;
+use crate::repair::{Asked, Need};
 
 /// A live block has this long to begin arriving before it is fetched.
 const LIVE_GRACE: Duration = Duration::from_millis(500);
@@ -75,7 +75,13 @@ impl Keeper {
         self.locator.set_roots(if cx.is_follower() { &[] } else { &sought });
         let has_asked_all = is_connected && self.locator.ask(cx, elapsed, may_dial);
         let is_saving = |root| saving.buffer.get(root).is_some();
-        if is_connected && self.jobs.charge(cx, elapsed, has_asked_all, is_saving) {
+        // A drain needs no quorum, so it must be able to give up on a block without one.
+        let asked = match () {
+            _ if cx.may_miss_blocks() && !self.drain.is_on() => Asked::OneSide,
+            _ if has_asked_all => Asked::All,
+            _ => Asked::Some,
+        };
+        if is_connected && self.jobs.charge(cx, elapsed, asked, is_saving) {
             // Digests have hidden who else lists that peer's blocks.
             self.begin_round(cx);
         }

@@ -47,6 +47,16 @@ impl Job {
     }
 }
 
+/// How many of the validators that may hold a block have been asked for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Asked {
+    /// Only those on this side of a partition. The silence of the others is no reason to give a block up.
+    OneSide,
+    /// The locator still waits for some.
+    Some,
+    All,
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Jobs {
     all: Table,
@@ -236,12 +246,12 @@ impl Jobs {
     }
 
     /// Charges `elapsed` to the fetches that wait for peers. Returns true if a lister has just used up its budget.
-    /// A block with no header is given up only if the locator `has_asked_all`.
+    /// A block with no header is given up only once all validators have been `asked`.
     pub fn charge(
         &mut self,
         cx: &Cx,
         elapsed: Duration,
-        has_asked_all: bool,
+        asked: Asked,
         is_saving: impl Fn(Root) -> bool,
     ) -> bool {
         // A relay takes only a few questions at a time, so all pins wait while it fetches any.
@@ -251,7 +261,7 @@ impl Jobs {
         }
         let validators = cx.members.current_epoch().roster().validators().len() as u32;
         let is_live = |peer: &PeerId| cx.is_live(*peer);
-        let may_give_up = |job: &Job| has_asked_all || job.need.header.is_some();
+        let may_give_up = |job: &Job| asked == Asked::All || job.need.header.is_some();
         let mut blamed = BTreeSet::new();
         self.idle += elapsed;
         let mut goes_on = |root, job: &mut Job| {
@@ -278,7 +288,10 @@ impl Jobs {
                 _ if job.listers.iter().all(is_live) => (TURN, PATIENCE),
                 _ => (TURN, LONG_PATIENCE),
             };
-            if job.wait == Wait::Awaited && self.idle >= PATIENCE / 4 {
+            let has_linked_listers = !job.listers.is_empty() && job.listers.iter().all(is_live);
+            if asked == Asked::OneSide && !has_linked_listers {
+                job.expect_offer();
+            } else if job.wait == Wait::Awaited && self.idle >= PATIENCE / 4 {
                 blamed.extend(&job.listers);
             }
             if job.stalled.min(self.idle) >= patience && job.offerer().is_none() && may_give_up(job)

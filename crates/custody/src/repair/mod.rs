@@ -12,7 +12,7 @@ mod passes;
 mod table;
 
 pub use candidates::{Candidate, Candidates, Fate, Lister};
-pub use jobs::Jobs;
+pub use jobs::{Asked, Jobs};
 pub use locator::Locator;
 pub use passes::Passes;
 pub use table::Need;

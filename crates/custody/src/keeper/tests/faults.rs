@@ -330,3 +330,25 @@ fn known_issue_half_sent_a_wiped_proposer_is_soon_ready_though_a_lister_has_gone
     net.stop(1);
     assert!(is_soon_ready(&mut net), "it waits for the lister");
 }
+
+#[test]
+fn silence_in_a_partition_makes_no_lost_block_unobtainable() {
+    let losses: [fn(&mut Net, usize); 2] = [Net::wipe, Net::delete_directory];
+    for (lose, seconds) in losses.into_iter().flat_map(|it| [(it, 13), (it, 90)]) {
+        let mut net = Net::new(7, 0, by_default);
+        let roots = [published(&mut net, 0..7), supplied(&mut net, [0, 6])];
+        net.advance(10);
+        net.run(10);
+        net.nodes.iter_mut().for_each(|node| (node.withholds, node.is_busy) = (true, true));
+        lose(&mut net, 0);
+        net.run(2);
+        net.far_side = 0..2;
+        net.run(seconds);
+        assert_eq!(net.keeper(0).unobtainable(), [], "{seconds} s into the partition");
+        net.far_side = 0..0;
+        assert!(!net.run_until(5, |net| !net.keeper(0).status().refilling), "{seconds} s");
+        net.nodes.iter_mut().for_each(|node| (node.withholds, node.is_busy) = (false, false));
+        net.wait_until_ready(0);
+        assert!(roots.iter().all(|&root| net.hold([0], root)), "{seconds} s");
+    }
+}
