@@ -10,12 +10,14 @@ RUN cargo build --release --locked -p swell-cli --no-default-features
 
 FROM debian:bookworm-slim
 RUN useradd --uid 7400 --user-group --no-create-home swell \
- && install -d -o swell -g swell -m 0700 /var/lib/swell
+ && install -d -o swell -g swell -m 0700 /var/lib/swell /var/lib/swell-guard
 COPY --from=build /src/target/release/swell /usr/local/bin/swell
 USER 7400:7400
 
 # The key, the config, the roster and the data all live in this volume.
 VOLUME /var/lib/swell
+# So does the second guard file. To let that outlast the volume, mount another at /var/lib/swell-guard, and name
+# it in SWELL_GUARD_DIR.
 WORKDIR /var/lib/swell
 ENV SWELL_CONFIG=/var/lib/swell/config.toml
 EXPOSE 7400/udp

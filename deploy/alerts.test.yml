@@ -11,6 +11,10 @@ tests:
       - { series: 'swell_ready{instance="spare"}', values: 0+0x40 }
       - { series: 'swell_standby{instance="sick"}', values: 0+0x40 }
       - { series: 'swell_standby{instance="spare"}', values: 1+0x40 }
+      - { series: 'swell_spare_needs_promotion{instance="well"}', values: 0+0x40 }
+      - { series: 'swell_spare_needs_promotion{instance="spare"}', values: 1+0x40 }
+      - { series: 'swell_guard_healthy{instance="well"}', values: 1+0x39 0 }
+      - { series: 'swell_guard_healthy{instance="sick"}', values: 0+0x40 }
       - { series: 'swell_backlog_seconds{instance="well"}', values: 0+0x39 3 }
       - { series: 'swell_backlog_seconds{instance="sick"}', values: 3+0x40 }
       - { series: 'swell_store_healthy{instance="well"}', values: 1+0x40 }
@@ -52,6 +56,8 @@ tests:
           - { labels: '{alertname="SwellBlocksMissing",instance="sick"}', value: 1 }
           - { labels: '{alertname="SwellNoBlocks",instance="sick"}', value: 1 }
           - { labels: '{alertname="SwellDeliverySlow",instance="sick"}', value: 1 }
+          - { labels: '{alertname="SwellSpareNeedsPromotion",instance="spare"}', value: 1 }
+          - { labels: '{alertname="SwellGuardUnavailable",instance="sick"}', value: 1 }
           - { labels: '{alertname="SwellBacklog",instance="sick"}', value: 1 }
           - { labels: '{alertname="SwellOwnBlockNotDispersed",instance="sick"}', value: 1 }
           - { labels: '{alertname="SwellSocketOverflowing",instance="sick"}', value: 1 }

@@ -25,7 +25,23 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is on standby, since another node runs with its key"
-          description: It signs nothing, and takes over if the other stops. Stop one of them, or silence this for a hot spare.
+          description: It signs nothing. Stop one of them, or silence this for a hot spare.
+
+      - alert: SwellSpareNeedsPromotion
+        expr: swell_spare_needs_promotion == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is a spare that will not take over after a crash"
+          description: Give its key a shared guard with swell guard init, or run swell promote there after a crash.
+
+      - alert: SwellGuardUnavailable
+        expr: swell_guard_healthy == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its shared guard, and skips its turns"
+          description: etcd is out of reach, has another id, or has been restored; swell status says which.
 
       - alert: SwellDiskFailing
         expr: swell_store_healthy == 0

@@ -160,6 +160,11 @@ func (c *Client) Status(ctx context.Context) (status Status, err error) {
 	return status, err
 }
 
+// Promote makes a spare the key's active node. Call it only once the active node has ended for good.
+func (c *Client) Promote(ctx context.Context) (SigningStatus, error) {
+	return ask[SigningStatus](ctx, c, post(nil, "/v1/promote"))
+}
+
 // Drain begins a drain. Poll [Client.DrainStatus] until the disk is safe to wipe.
 func (c *Client) Drain(ctx context.Context) (DrainStatus, error) {
 	return ask[DrainStatus](ctx, c, post(nil, "/v1/drain"))

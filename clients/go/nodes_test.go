@@ -203,6 +203,7 @@ func TestEveryCallOfTheAPI(t *testing.T) {
 	n.expect(answer.StatusCode == http.StatusUnauthorized, "other hosts get metrics with no token")
 
 	n.expect(must(reader.Drain(ctx)).Draining && must(reader.DrainStatus(ctx)).Draining && !must(reader.CancelDrain(ctx)).Draining, "the drain")
+	n.expect(must(reader.Promote(ctx)) == must(reader.Status(ctx)).Signing && must(reader.Promote(ctx)).Role == "active", "the promotion")
 	check(reader.AdvanceSlotIn(ctx, 50, 50))
 	n.expect(bytes.Contains(must(reader.Status(ctx)).JSON, []byte("set of slot 50 is in force")), "a set that the node lacks")
 	check(errors.Join(reader.SetValidators(ctx, set), reader.AdvanceSlot(ctx, 50)))

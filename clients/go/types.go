@@ -161,6 +161,18 @@ type Chunk struct {
 	Proof      Hex    `json:"proof"`
 }
 
+// SigningStatus says who allows a node's signatures, and whether it is a spare.
+type SigningStatus struct {
+	// Guard is "peers", "local", "etcd" or "custom".
+	Guard string `json:"guard"`
+	// Role is "active" or "spare".
+	Role string `json:"role"`
+	// NeedsPromotion is true for a spare that will not take over after a crash by itself.
+	NeedsPromotion bool `json:"needs_promotion"`
+	// GuardFault says why the shared guard cannot be used. It is empty if it can.
+	GuardFault string `json:"guard_fault"`
+}
+
 // DrainStatus says how far a drain has come.
 type DrainStatus struct {
 	Draining   bool `json:"draining"`
@@ -201,6 +213,8 @@ type Status struct {
 	AdvisedBlockBytes uint64 `json:"advised_block_bytes"`
 	// BacklogS is how long over a third of the stake needs for the blocks that are queued for it.
 	BacklogS float64 `json:"backlog_s"`
+	// Signing says who allows its signatures.
+	Signing SigningStatus `json:"signing"`
 	// Blocks are those of the retained slots, oldest first.
 	Blocks []Block `json:"blocks"`
 	// JSON is all that the node said, with its peers and counters.

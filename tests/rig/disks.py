@@ -12,7 +12,7 @@ from pathlib import Path
 from .sandbox import run
 
 # What an operator puts on a new host. The node itself writes all else in its folder.
-PROVISIONED = ("config.toml", "key", "token", "read-token")
+PROVISIONED = ("config.toml", "key", "token", "read-token", "key.guard-id")
 
 
 class Fault(enum.IntFlag):

@@ -17,6 +17,7 @@ from ._types import (
     Event,
     Header,
     Published,
+    SigningStatus,
     SlotBlocks,
     Status,
     StreamEnd,
@@ -224,6 +225,10 @@ class Swell:
     def status(self) -> Status:
         """Says what the node knows and is doing."""
         return cast(Status, self._ask("/v1/status"))
+
+    def promote(self) -> SigningStatus:
+        """Makes a spare the key's active node. Call it only once the active node has ended for good."""
+        return cast(SigningStatus, self._ask("/v1/promote", "POST"))
 
     def drain(self) -> DrainStatus:
         """Begins a drain. Poll `drain_status` until the disk is safe to wipe."""

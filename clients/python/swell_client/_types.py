@@ -118,6 +118,17 @@ class Chunk(TypedDict):
     proof: str
 
 
+class SigningStatus(TypedDict):
+    """Who allows a node's signatures, and whether it is a spare."""
+
+    guard: str
+    role: str
+    needs_promotion: bool
+    guard_fault: str | None
+    guard_floor: int | None
+    second_guard_file: str | None
+
+
 class DrainStatus(TypedDict):
     """How far a drain has come, and the roots that it still waits for."""
 
@@ -155,6 +166,7 @@ class Status(TypedDict):
     up_mbps: float
     down_mbps: float
     followers: int
+    signing: SigningStatus
     blocks: list[Block]
     items: dict[str, Any]
     counters: dict[str, Any]

@@ -125,6 +125,7 @@ class Nodes(unittest.TestCase):
         with self.assertRaises(ssl.SSLCertVerificationError):
             Swell(proposer.api, token="not shown", patience_s=3600).status()
 
+        self.assertEqual(self.typed("SigningStatus", reader.promote())["role"], "active")
         drains = [reader.drain(), reader.drain_status(), reader.cancel_drain()]
         draining = [self.typed("DrainStatus", drain)["draining"] for drain in drains]
         self.assertEqual(draining, [True, True, False])

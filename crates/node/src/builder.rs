@@ -1,6 +1,7 @@
 //! The settings of a node that has yet to start.
 
 mod checks;
+mod guard;
 mod start;
 
 use std::net::SocketAddr;
@@ -16,6 +17,7 @@ use crate::clock::Clock;
 use crate::config::{self, ConfigFile, RosterFile};
 use crate::driver::sets::{Source, Terms};
 use crate::followers::{Following, Upstream};
+use crate::guards::GuardSettings;
 use crate::items;
 use crate::socket::Socket;
 use crate::start_error::StartError;
@@ -52,6 +54,7 @@ pub struct Builder {
     socket: Option<Box<dyn Socket>>,
     disk: Option<Arc<dyn Disk>>,
     following: Following,
+    guards: GuardSettings,
     /// One that is driven for as long as the node runs. It saves the node a thread.
     pub(crate) runtime: Option<tokio::runtime::Handle>,
     wrapper: Wrapper,
@@ -85,6 +88,7 @@ impl Builder {
             disk: None,
             runtime: None,
             following: Following::default(),
+            guards: GuardSettings::default(),
             wrapper: Box::new(|swarm| Box::new(swarm)),
         }
     }
@@ -105,6 +109,7 @@ impl Builder {
             .max_block_bytes(roster.max_block_bytes);
         builder.sets.extend(sets);
         builder.source = Source::Roster;
+        builder.guards = GuardSettings::of(file)?;
         builder.genesis_unix_ms = roster.genesis_unix_ms;
         builder.config.rounds_per_height = roster.rounds_per_height.unwrap_or(NonZeroU64::MIN);
         builder.config.retained_slots = roster.retained_slots;

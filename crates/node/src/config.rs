@@ -16,6 +16,7 @@ use std::{fs, io};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use swell_codec::MAX_BLOCK_BYTES;
+use swell_guard::GuardSetting;
 use swell_protocol::{Config, Epoch, PublicKey, SecretKey, Slot};
 
 use crate::followers::Upstream;
@@ -103,6 +104,30 @@ pub struct ConfigFile {
     /// See [`Builder::other_followers`](crate::Builder::other_followers).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub other_followers: Option<usize>,
+    /// See [`Builder::guard`](crate::Builder::guard).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub guard: Option<GuardSetting>,
+    /// The folder of the second guard file. By default it is the service's second `StateDirectory`, or else the key's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub guard_dir: Option<PathBuf>,
+    /// The id of the key's guard on etcd. By default it is the key's file with `.guard-id` added.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub guard_id_file: Option<PathBuf>,
+    /// The authorities that sign etcd's certificates, in PEM. It turns TLS on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub guard_ca_file: Option<PathBuf>,
+    /// The certificate chain that this node shows to etcd, in PEM. It turns TLS on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub guard_cert_file: Option<PathBuf>,
+    /// That certificate's key, in PEM.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub guard_key_file: Option<PathBuf>,
+    /// This node's user in etcd.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub guard_user: Option<String>,
+    /// That user's password.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub guard_password_file: Option<PathBuf>,
     /// Accepted and ignored: a certificate always takes over a third of the stake.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub dispersal_margin: Option<u32>,
@@ -142,6 +167,14 @@ impl ConfigFile {
             upstreams: Vec::new(),
             followers: Vec::new(),
             other_followers: None,
+            guard: None,
+            guard_dir: None,
+            guard_id_file: None,
+            guard_ca_file: None,
+            guard_cert_file: None,
+            guard_key_file: None,
+            guard_user: None,
+            guard_password_file: None,
             dispersal_margin: None,
             archive_bytes: None,
         }
@@ -162,6 +195,12 @@ impl ConfigFile {
             &mut config.api_socket,
             &mut config.tls_cert_file,
             &mut config.tls_key_file,
+            &mut config.guard_dir,
+            &mut config.guard_id_file,
+            &mut config.guard_ca_file,
+            &mut config.guard_cert_file,
+            &mut config.guard_key_file,
+            &mut config.guard_password_file,
         ];
         for relative in required.into_iter().chain(optional.into_iter().flatten()) {
             *relative = resolve(folder, relative)?;

@@ -1,6 +1,7 @@
 //! The errors of the handle.
 
 use swell_codec::{Root, TooLarge};
+use swell_guard::{GuardFault, GuardRefusal};
 use swell_protocol::{AheadError, ProposerError, PublishError, Reason, Slot};
 use swell_store::GuardError;
 
@@ -52,6 +53,14 @@ pub enum Error {
     /// The disk could not rule out that another block was signed for the slot.
     #[error(transparent)]
     Guard(#[from] GuardError),
+    /// The shared guard has not given the slot to the block.
+    #[error(transparent)]
+    SharedGuard(#[from] GuardRefusal),
+    /// A spare was to be promoted, and the key's active process is still there.
+    #[error(
+        "another node with this key is still active, so this one stays a spare; stop that one first"
+    )]
+    NotPromoted,
     /// Too few receipts came in time. The node goes on sending.
     #[error(
         "validators other than this one with over a third of the stake must hold the block, and \
@@ -158,6 +167,7 @@ impl Error {
                 self,
                 Self::CatchingUp(_)
                     | Self::LeftSet
+                    | Self::SharedGuard(GuardRefusal::Fault(GuardFault::Unreachable(_)))
                     | Self::OverLimit { .. }
                     | Self::Refused(
                         PublishError::CatchingUp

@@ -35,13 +35,15 @@
 //! |---|---|
 //! | `handle`, `validators`, `followers`, `event`, `status`, `shed` | what a chain calls and is told |
 //! | `driver` | the network thread, and the workers that code and use the disk |
+//! | `guards` | what must allow a signature, besides the data directory |
 //! | `items` | what is sent ahead, streams, recipes and drafts |
 //! | `transport` | authenticated datagrams, over QUIC |
 //! | `socket`, `clock` | the world outside, which can be replaced |
 //! | [`config`], `prints`, `http`, `metrics`, `daemon` | a node as a process of its own |
 //!
-//! Every type in the handle's signatures is exported, so a chain needs no other crate of Swell's. Both
-//! features are on by default: `http` has the API and `daemon`, and `metrics` has `Node::metrics`.
+//! Every type in the handle's signatures is exported, so a chain needs no other crate of Swell's. Two
+//! features are on by default: `http` has the API and `daemon`, and `metrics` has `Node::metrics`. The feature `etcd`
+//! has the shared [guard](Builder::guard) on etcd.
 
 #![cfg_attr(not(feature = "http"), allow(dead_code, reason = "some is only for the API"))]
 #![warn(unnameable_types)]
@@ -57,6 +59,7 @@ mod event;
 mod event_log;
 mod files;
 mod followers;
+mod guards;
 mod handle;
 #[cfg(feature = "http")]
 pub mod http;
@@ -91,6 +94,7 @@ pub use error::Error;
 pub use event::Event;
 pub use event_log::{EventId, Events};
 pub use followers::{BadFollowing, Upstream};
+pub use guards::{GuardInit, GuardSetupError};
 pub use handle::{
     Abandonment, DrainStatus, Node, Outcome, StreamEnd, StreamPart, StreamReader, StreamWriter,
     Verified,
@@ -102,6 +106,10 @@ pub use start_error::StartError;
 pub use status::Status;
 pub use swell_codec::{
     BadEvidence, BadRoot, Chunk, Commitment, Evidence, Layout, Proof, Root, TooLarge,
+};
+pub use swell_guard::{
+    BadGuard, EtcdAccess, EtcdAddress, GuardFault, GuardId, GuardPoll, GuardRefusal, GuardSetting,
+    GuardState, LastSigned, SharedGuard, SlotClaim, async_trait,
 };
 pub use swell_protocol::{
     Aggregate, AggregateCertificate, AheadError, Answer, AnyCertificate, BadAddress,

@@ -9,6 +9,7 @@ use swell_store::OpenError;
 use crate::config::FileError;
 use crate::error::Error;
 use crate::followers::BadFollowing;
+use crate::guards::GuardSetupError;
 
 /// Why a node did not start. Nothing was harmed.
 #[derive(Debug, thiserror::Error)]
@@ -62,6 +63,9 @@ pub enum StartError {
     /// The validator sets are wrong, out of order, or too many.
     #[error(transparent)]
     Epochs(#[from] Error),
+    /// The guard is set wrongly, or cannot be used.
+    #[error(transparent)]
+    Guard(#[from] GuardSetupError),
     /// The upstreams or the followers are wrong.
     #[error(transparent)]
     Following(#[from] BadFollowing),

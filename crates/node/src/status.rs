@@ -8,6 +8,7 @@ pub use swell_protocol::{
     RosterStatus, Status as SwarmStatus, UpstreamStatus,
 };
 
+pub use crate::guards::{GuardKind, Role, SigningStatus};
 pub use crate::items::{Tally, Usage};
 pub use crate::prints::{EpochPrint, Mismatch, RosterPrints};
 pub use crate::shed::Counts;
@@ -40,6 +41,9 @@ pub struct Status {
     #[serde(default)]
     #[cfg_attr(feature = "http", schema(value_type = Vec<String>))]
     pub unobtainable_roots: Vec<Root>,
+    /// Who allows its signatures, and whether it is a spare.
+    #[serde(default)]
+    pub signing: SigningStatus,
     /// The disk.
     pub store: StoreStatus,
     /// The cache of items, and what it has saved.

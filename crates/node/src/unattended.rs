@@ -15,6 +15,38 @@ use tokio::task::JoinSet;
 use crate::error::Error;
 use crate::handle::MAX_BLOCKING_JOBS;
 
+/// Whether a runtime can wait for sockets, which costs descriptors.
+#[derive(Clone, Copy)]
+pub enum Io {
+    With,
+    Without,
+}
+
+/// Starts a thread that drives a new runtime until `life` ends.
+pub fn spawn_runtime(
+    name: &str,
+    io: Io,
+    life: impl Future<Output = ()> + Send + 'static,
+) -> std::io::Result<Handle> {
+    // A runtime must not be dropped within another, so it is made on its own thread.
+    let (made, runtime) = std::sync::mpsc::channel();
+    std::thread::Builder::new().name(name.into()).spawn(move || {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        match io {
+            Io::With => builder.enable_all(),
+            Io::Without => builder.enable_time(),
+        };
+        match builder.max_blocking_threads(MAX_BLOCKING_JOBS).build() {
+            Ok(runtime) => {
+                made.send(Ok(runtime.handle().clone())).ok();
+                runtime.block_on(life);
+            }
+            Err(error) => drop(made.send(Err(error))),
+        }
+    })?;
+    runtime.recv().map_err(std::io::Error::other)?
+}
+
 /// A runtime that is always being driven.
 pub struct Attendant {
     runtime: Handle,
@@ -28,19 +60,9 @@ impl Attendant {
         if let Some(runtime) = driven {
             return Ok(Self { runtime, _life: None });
         }
-        // A runtime must not be dropped within another, so it is made on its own thread.
-        let ((life, ended), (made, runtime)) = (oneshot::channel(), std::sync::mpsc::channel());
-        std::thread::Builder::new().name("swell-calls".into()).spawn(move || {
-            let mut builder = tokio::runtime::Builder::new_current_thread();
-            match builder.max_blocking_threads(MAX_BLOCKING_JOBS).enable_time().build() {
-                Ok(runtime) => {
-                    made.send(Ok(runtime.handle().clone())).ok();
-                    runtime.block_on(ended).ok();
-                }
-                Err(error) => drop(made.send(Err(error))),
-            }
-        })?;
-        Ok(Self { runtime: runtime.recv().map_err(std::io::Error::other)??, _life: Some(life) })
+        let (life, ended) = oneshot::channel();
+        let runtime = spawn_runtime("swell-calls", Io::Without, async { _ = ended.await })?;
+        Ok(Self { runtime, _life: Some(life) })
     }
 
     /// Has a task of the runtime poll `work`. Dropping this future drops the work too.

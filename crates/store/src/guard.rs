@@ -22,6 +22,8 @@
 //! Reservations that no longer fit are merged into a few spans of refused slots. One floor would do
 //! for a clock that is right, but turns taken in a false future would raise it above the present.
 
+mod second;
+pub(crate) mod shared;
 mod state;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,6 +35,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use swell_codec::Root;
 use swell_protocol::Slot;
 
+pub use self::second::SecondGuard;
 use self::state::{Claim, State, merge};
 use crate::disk::{Disk, File, FileId, PAGE_BYTES};
 use crate::frame::Seal;
@@ -76,6 +79,9 @@ pub enum GuardError {
         "this node may have signed for slot {0} already, and has no record of what; use a later slot"
     )]
     MayHaveSigned(Slot),
+    /// The [`SecondGuard`] at this path has the slot from another process, which may have had another data directory.
+    #[error("this key may have signed for slot {} already, as {} shows; use a later slot", .0, .1.display())]
+    SignedElsewhere(Slot, std::path::PathBuf),
     /// [`Guard::record`] came before [`Guard::reserve`] had succeeded.
     #[error("slot {0} is not reserved; reserve it before recording its root")]
     NotReserved(Slot),
@@ -334,6 +340,14 @@ impl Guard {
     pub fn last_slot(&self) -> Option<Slot> {
         let state = self.lock();
         state.slots.keys().next_back().copied().max(state.overwritten)
+    }
+
+    /// The last slot that is reserved in a guard that another process may have open.
+    pub(crate) fn peek_last_slot(&self, disk: &dyn Disk) -> io::Result<Option<Slot>> {
+        match disk.open(NAME) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            file => Ok(self.read(&*file?)?.slots.into_keys().next_back()),
+        }
     }
 
     /// The last slot whose root is on record.

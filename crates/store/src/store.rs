@@ -7,6 +7,7 @@ mod news;
 mod notes;
 mod opening;
 mod place;
+mod signed;
 
 use std::io;
 use std::sync::{Arc, Mutex};
@@ -16,6 +17,7 @@ use swell_protocol::{ChainId, IndexSet, PublicKey, SecretKey, Slot};
 
 pub use self::jobs::Queue;
 use self::place::Locked;
+pub use self::signed::last_slot;
 use crate::custody::Custody;
 use crate::disk::Disk;
 use crate::epochs::{self, Epochs};

@@ -13,6 +13,7 @@ mod doctor;
 mod drain;
 mod explain;
 mod get;
+mod guard;
 mod init;
 mod items;
 mod join;
@@ -83,6 +84,11 @@ enum Command {
     Status(status::Args),
     /// Have other validators confirm all that a running one holds, so that its disk may be wiped
     Drain(drain::Args),
+    /// Set up the guard that a key's nodes share, so that a spare takes over by itself
+    #[command(subcommand)]
+    Guard(guard::Args),
+    /// Make a spare the active node, after that one has crashed
+    Promote(guard::Promote),
     /// Say where a block's time went at a running validator, and why
     Explain(explain::Args),
     /// Check a certificate, evidence or an equivocation, offline
@@ -157,6 +163,8 @@ fn main() -> ExitCode {
         Command::Certificate(args) => certificate::run(args),
         Command::Status(args) => status::run(args),
         Command::Drain(args) => drain::run(args),
+        Command::Guard(args) => guard::run(args),
+        Command::Promote(args) => guard::promote(args),
         Command::Explain(args) => explain::run(args),
         Command::BlsKey(args) => bls_key::run(args),
         Command::Verify(args) => verify::run(args),

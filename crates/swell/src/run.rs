@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use anyhow::{Result, ensure};
 use swell_node::config::FileError;
 use swell_node::daemon::Daemon;
-use swell_node::{Builder, ConfigFile};
+use swell_node::{Builder, ConfigFile, GuardSetting};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
@@ -97,6 +97,30 @@ pub struct Settings {
     /// Also serve so many followers at a time, whatever their keys [default: 0]
     #[arg(long, env = "SWELL_OTHER_FOLLOWERS", value_name = "N")]
     other_followers: Option<usize>,
+    /// What must allow a signature: peers, local, or etcd://HOST:PORT,… (etcds:// for TLS) [default: peers]
+    #[arg(long, env = "SWELL_GUARD", value_name = "GUARD")]
+    guard: Option<GuardSetting>,
+    /// The folder of the second guard file [default: the key's]
+    #[arg(long, env = "SWELL_GUARD_DIR", value_name = "DIR")]
+    guard_dir: Option<PathBuf>,
+    /// The id of the key's guard on etcd [default: KEY_FILE.guard-id]
+    #[arg(long, env = "SWELL_GUARD_ID_FILE", value_name = "FILE")]
+    guard_id_file: Option<PathBuf>,
+    /// The authorities that sign etcd's certificates, in PEM. It turns TLS on
+    #[arg(long, env = "SWELL_GUARD_CA_FILE", value_name = "FILE")]
+    guard_ca_file: Option<PathBuf>,
+    /// The certificate chain that this node shows to etcd, in PEM. It turns TLS on
+    #[arg(long, env = "SWELL_GUARD_CERT_FILE", value_name = "FILE")]
+    guard_cert_file: Option<PathBuf>,
+    /// That certificate's key, in PEM
+    #[arg(long, env = "SWELL_GUARD_KEY_FILE", value_name = "FILE")]
+    guard_key_file: Option<PathBuf>,
+    /// This node's user in etcd
+    #[arg(long, env = "SWELL_GUARD_USER", value_name = "NAME")]
+    guard_user: Option<String>,
+    /// That user's password
+    #[arg(long, env = "SWELL_GUARD_PASSWORD_FILE", value_name = "FILE")]
+    guard_password_file: Option<PathBuf>,
     /// Ignored: a certificate always takes over a third of the stake
     #[arg(long, env = "SWELL_DISPERSAL_MARGIN", value_name = "N")]
     dispersal_margin: Option<u32>,
@@ -128,6 +152,14 @@ impl Settings {
             upstreams: self.upstreams.unwrap_or(file.upstreams),
             followers: self.followers.unwrap_or(file.followers),
             other_followers: self.other_followers.or(file.other_followers),
+            guard: self.guard.or(file.guard),
+            guard_dir: self.guard_dir.or(file.guard_dir),
+            guard_id_file: self.guard_id_file.or(file.guard_id_file),
+            guard_ca_file: self.guard_ca_file.or(file.guard_ca_file),
+            guard_cert_file: self.guard_cert_file.or(file.guard_cert_file),
+            guard_key_file: self.guard_key_file.or(file.guard_key_file),
+            guard_user: self.guard_user.or(file.guard_user),
+            guard_password_file: self.guard_password_file.or(file.guard_password_file),
             dispersal_margin: self.dispersal_margin.or(file.dispersal_margin),
         })
     }

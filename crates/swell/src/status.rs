@@ -90,6 +90,15 @@ fn summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
             "STANDBY    another node is running with this key, so this one signs nothing"
         )?;
     }
+    if status.signing.needs_promotion {
+        writeln!(
+            out,
+            "SPARE      with no shared guard, it takes over after a crash only by swell promote"
+        )?;
+    }
+    if let Some(fault) = &status.signing.guard_fault {
+        writeln!(out, "GUARD      {fault}")?;
+    }
     if swarm.safe_to_wipe {
         writeln!(out, "DRAINED    the disk may be wiped")?;
     } else if swarm.custody.draining {

@@ -27,7 +27,7 @@ const CODING_THREADS: RangeInclusive<usize> = 0..=1024;
 const STRETCHES: RangeInclusive<f64> = 0.001..=1000.0;
 
 impl Builder {
-    /// Makes the checks with which [`start`](Self::start) begins. It touches neither disk nor network.
+    /// Makes the checks with which [`start`](Self::start) begins. It changes no file, and uses no network.
     pub fn check(&self) -> Result<(), StartError> {
         let config = &self.config;
         check_range("slot duration", config.slot_duration, SLOT_DURATIONS)?;
@@ -44,6 +44,9 @@ impl Builder {
             return Err(StartError::RoundsByClock);
         }
         self.following.check(config.key.public())?;
+        if self.following.upstreams.is_empty() {
+            self.guards.shared(&self.network())?;
+        }
         self.check_sets().map_err(|error| match error {
             Error::BadFollowing(error) => error.into(),
             error => error.into(),

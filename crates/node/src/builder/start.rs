@@ -32,11 +32,12 @@ impl Builder {
     /// Opens the data directory and the socket, and starts the node's threads. It blocks briefly.
     pub fn start(self) -> Result<Node, StartError> {
         self.check()?;
-        let (given_slot, terms) = (self.given_slot(), self.terms());
+        let (given_slot, terms, network) = (self.given_slot(), self.terms(), self.network());
         let Self { mut config, clock, .. } = self;
         let calendar = config.calendar();
         config.slots_follow_clock = self.genesis_unix_ms.is_some();
-        let store = open_store(self.disk, &self.data_dir, &config, self.store)
+        let options = store_options(&config, self.store);
+        let store = open_store(self.disk, &self.data_dir, &config, options)
             .map_err(|cause| StartError::Store { path: self.data_dir.clone(), cause })?;
         config.remembered = store.remembered();
         config.has_run = store.was_used();
@@ -96,6 +97,12 @@ impl Builder {
         let preparation = Preparation::new(&config);
         let items = Items::new(&config, stock, workers.coding_pool(), mailer.clone())?;
 
+        let guards = Arc::new(self.guards.open(
+            (&config, &network),
+            (disk.store(), options),
+            mailer.clone(),
+        )?);
+        config.guard_mode = guards.mode();
         if config.upstreams.is_empty() {
             check_place(&config, epochs);
         }
@@ -112,6 +119,7 @@ impl Builder {
             addresses,
             sets,
             disk,
+            guards: guards.clone(),
             workers,
             items,
             clients,
@@ -133,6 +141,7 @@ impl Builder {
         let node = Node(Arc::new(Shared {
             store: StoreRef(Arc::downgrade(driver.disk.store()), mailer.clone()),
             mailer,
+            guards,
             coding: driver.workers.coding_pool(),
             stock: driver.items.stock.clone(),
             publishes: Arc::default(),
@@ -220,17 +229,21 @@ fn check_place(config: &Config, epochs: &[Arc<Epoch>]) {
     }
 }
 
-fn open_store(
-    disk: Option<Arc<dyn Disk>>,
-    path: &std::path::Path,
-    config: &Config,
-    mut options: Options,
-) -> Result<Store, OpenError> {
+fn store_options(config: &Config, mut options: Options) -> Options {
     // The next slot that is asked for may be as late as a signed one was early.
     let calendar = config.calendar();
     options.doubted_slots = calendar.span(options.doubted_slots.max(2 * (config.leeway() - 1)));
     options.rounds = config.rounds_per_height.get();
     options.retained_slots = calendar.span(calendar.retained());
+    options
+}
+
+fn open_store(
+    disk: Option<Arc<dyn Disk>>,
+    path: &std::path::Path,
+    config: &Config,
+    options: Options,
+) -> Result<Store, OpenError> {
     let disk = match disk {
         Some(disk) => disk,
         None => Arc::new(swell_store::Directory::new(path)?),

@@ -11,7 +11,8 @@ use swell_store::{Queue, Store};
 use super::crew::{Crew, Latch};
 use super::inbox::Mailer;
 use crate::clock::Now;
-use crate::reserver::{Reserver, Step};
+use crate::guards::Guards;
+use crate::reserver::Reserver;
 
 /// The store bounds its own queues. This only has to hold a job for each read that waits there.
 const MAX_JOBS: usize = 1024;
@@ -131,15 +132,12 @@ impl DiskThreads {
     }
 
     /// Starts the reserver's next step, if one is due. A failure is left for the publish to find.
-    pub fn reserve_ahead(&mut self, now: Time, swarm: &Swarm) {
+    pub fn reserve_ahead(&mut self, now: Time, swarm: &Swarm, guards: &Arc<Guards>) {
         let may_sign = |slot| swarm.may_reserve(now, slot);
         let Some(step) = self.reserver.poll(now, swarm.live().members(), may_sign) else { return };
-        let (store, mailer) = (self.store.clone(), self.mailer.clone());
+        let (store, guards, mailer) = (self.store.clone(), guards.clone(), self.mailer.clone());
         let job = move || {
-            match step {
-                Step::Probe => _ = store.guard().probe(),
-                Step::Reserve(slot) => _ = store.guard().reserve_early(slot),
-            }
+            guards.prepare(&store, step).ok();
             mailer.send_blocking(|driver| driver.disk.reserver.on_done(driver.now.time));
         };
         self.guard = self.guard.take().or_else(|| Crew::new("guard", 1, 0, 2).ok());

@@ -34,6 +34,7 @@ use swell_store::OpenError;
 
 use crate::clock::{Clock, Now, Timetable};
 use crate::error::Error;
+use crate::guards::Guards;
 use crate::log::Log;
 use crate::transport::Transport;
 use crate::turn::{self, Host};
@@ -68,6 +69,7 @@ pub struct Driver {
     pub addresses: AddressBook,
     pub sets: Sets,
     pub disk: DiskThreads,
+    pub guards: Arc<Guards>,
     pub workers: Workers,
     pub items: Items,
     pub clients: Clients,
@@ -119,7 +121,8 @@ impl Driver {
         }
         self.disk.submit(self.now.time, DiskJob::Age(Duration::ZERO));
         self.transport.close_all(self.now);
-        let mut store = self.disk.store().clone();
+        let (mut store, guards) = (self.disk.store().clone(), self.guards.clone());
+        guards.shared.iter().for_each(|shared| shared.stop());
         let refusal = self.refusal.take();
         drop((inbox, self));
         // It is dropped here, since a count of zero would not show that its lock has gone.
@@ -130,8 +133,7 @@ impl Driver {
             }
             std::thread::sleep(STOP_POLL);
         };
-        // If this fails, the next process loses that turn.
-        store.guard().release_early().ok();
+        guards.release_early(&store);
         drop(store);
         refusal.map_or(Ok(()), Err)
     }
@@ -206,7 +208,8 @@ impl Driver {
         }
         self.tend_sets();
         self.expire_streams();
-        self.disk.reserve_ahead(self.now.time, self.engine.swarm());
+        self.disk.reserve_ahead(self.now.time, self.engine.swarm(), &self.guards);
+        self.guards.warn_of_spare(self.swarm());
         if self.disk.reserver.is_watching() {
             pause = pause.min(crate::reserver::POLL_GAP / 2);
         }
@@ -307,7 +310,7 @@ impl Host for Driver {
                 self.store().note_grants(*file);
                 self.disk.write();
             }
-            Output::Enrolled(_) => {}
+            Output::Enrolled(it) => self.guards.shared.iter().for_each(|to| to.on_enrolled(it)),
             Output::Beacon(peer, beacon) => self.transport.send_beacon(self.now, peer, *beacon),
             Output::Spare(to, message) => self.transport.send_spare(self.now, to, &message),
             Output::Supplied(root, outcome) => self.on_supplied(root, outcome),
@@ -332,6 +335,9 @@ impl Host for Driver {
             Output::Event(event) => {
                 if let Event::Announced(header, _) = &event {
                     self.expect(header);
+                }
+                if let (Event::Dispersed(it), Some(shared)) = (&event, &self.guards.shared) {
+                    shared.on_certified(self.swarm().calendar().oldest(it.header.slot));
                 }
                 if let Event::Available(block, timing) = &event {
                     self.log_if_late(*block, timing.verdict);

@@ -29,6 +29,7 @@ impl Status {
             connections,
             narrow_paths,
             unobtainable_roots: swarm.unobtainable().into_iter().take(MAX_LISTED_ROOTS).collect(),
+            signing: driver.guards.status(swarm),
             store: StoreStatus {
                 fault: fault.or_else(|| swarm.is_disk_slow().then(|| Reason::DiskSlow.to_string())),
                 saving_bytes: swarm.saving_bytes(),

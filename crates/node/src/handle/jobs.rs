@@ -9,17 +9,21 @@ use crate::error::Error;
 /// Each holds three times its block in memory while it is encoded. Others wait their turn.
 const MAX_PUBLISHING: usize = 2;
 
+/// Syncs of the signing guard, at once. One may be stuck, while another finds the directory replaced.
+const MAX_GUARDING: usize = 2;
+
 /// Reads of single chunks, at once. They are short, and more would compete with custody for the disk.
 const MAX_READING: usize = 4;
 
 /// All blocking jobs at once: those above, and one each to take in known items, to supply a block,
 /// to save a validator set, to check the files, to check what a stream's reader has had and to gather metrics.
-pub(crate) const MAX_BLOCKING_JOBS: usize = MAX_PUBLISHING + MAX_READING + 6;
+pub(crate) const MAX_BLOCKING_JOBS: usize = MAX_PUBLISHING + MAX_GUARDING + MAX_READING + 6;
 
 /// Permits for each kind of blocking job, so that no kind waits for threads that another has taken.
 /// A job cannot be cancelled, so it keeps its permit even if its caller has gone.
 pub(crate) struct BlockingJobs {
     pub publishing: Arc<Semaphore>,
+    pub guarding: Arc<Semaphore>,
     pub uploading: Arc<Semaphore>,
     pub reading: Arc<Semaphore>,
     pub caching: Arc<Semaphore>,
@@ -35,6 +39,7 @@ impl Default for BlockingJobs {
         let permits = |count| Arc::new(Semaphore::new(count));
         Self {
             publishing: permits(MAX_PUBLISHING),
+            guarding: permits(MAX_GUARDING),
             uploading: permits(1),
             reading: permits(MAX_READING),
             caching: permits(1),

@@ -5,20 +5,21 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rayon::ThreadPool;
-use swell_codec::{Encoded, Root};
-use swell_protocol::{PublishError, Slot};
-use swell_store::Store;
+use swell_codec::{Encoded, Root, TooLarge};
+use swell_protocol::{Hindrance, PublishError, Slot};
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::Node;
-use super::jobs::{Permit, permit};
-use super::upload::Block;
+use super::jobs::{Permit, permit, run_blocking};
+use super::permission::Permission;
+use super::upload::{Block, Encode};
 use crate::driver::{Driver, SharedStock};
 use crate::error::Error;
 use crate::items::Hint;
 use crate::publication::Publication;
 
-/// How long a publish waits for a node that is catching up, and how often it looks.
+/// How long a publish waits for a node that is catching up, and the longest pause between its looks.
 const CATCHING_UP: (Duration, Duration) = (Duration::from_secs(4), Duration::from_millis(10));
 /// A longer gap between two looks counts as this long. A paused node could not catch up in that time,
 /// and must ask its peers again after it.
@@ -44,24 +45,43 @@ impl Node {
         let bytes = block.len() as u64;
         let begin = move |driver: &mut Driver| {
             driver.may_publish(slot, bytes, None)?;
-            Ok(driver.swarm().live().slow_downlink())
+            Ok((driver.swarm().live().slow_downlink(), driver.swarm().signed(slot).is_some()))
         };
-        let rate = self.once_caught_up(begin).await?;
-        self.unattended(async move |node| node.sign_and_send(slot, block, rate).await).await
+        let (rate, is_signed) = self.once_caught_up(slot, begin).await?;
+        self.unattended(async move |node| {
+            let permission = Permission::new(&node, slot, is_signed);
+            let encode = move |coding: &_, stock: &_, block, encode| {
+                encode_with_recipe(coding, stock, slot, (block, encode), rate)
+            };
+            let (_permit, encoded, hint) =
+                node.encode_permitted(&permission, block, encode).await?;
+            let outcome = node.sign(&permission, slot, encoded, hint).await;
+            permission.explain(outcome)
+        })
+        .await
     }
 
-    async fn sign_and_send(
+    /// Encodes a block while the guards reserve its slot and give it to this block. The permit stands for its memory.
+    pub(super) async fn encode_permitted(
         &self,
-        slot: Slot,
+        permission: &Permission<'_>,
         block: Block,
-        rate: f64,
-    ) -> Result<Publication, Error> {
-        let permit = permit(&self.0.jobs.publishing).await;
+        encode: impl FnOnce(&ThreadPool, &SharedStock, Bytes, Encode) -> Encoding + Send + 'static,
+    ) -> Result<(Permit, Encoded, Hint), Error> {
         let (coding, stock) = (self.0.coding.clone(), self.0.stock.clone());
-        let encode =
-            move |store: &Store| encode_and_reserve(&coding, &stock, store, slot, block, rate);
-        let (encoded, hint) = self.on_disk(&permit, encode).await??;
-        self.sign(&permit, slot, encoded, hint).await
+        let (whole, bytes) = oneshot::channel();
+        let job = move || {
+            let (block, job) = block.into_job();
+            whole.send(block.clone()).ok();
+            encode(&coding, &stock, block, job)
+        };
+        let encoding = async {
+            let permit = permit(&self.0.jobs.publishing).await;
+            let (encoded, hint) = run_blocking(&permit, job).await??;
+            Ok((permit, encoded, hint))
+        };
+        let claim = permission.claim(async { bytes.await.ok() });
+        Ok(tokio::try_join!(permission.reserve(false), claim, encoding)?.2)
     }
 
     /// Gives what a publish holds for as long as it runs.
@@ -71,21 +91,21 @@ impl Node {
         if is_stopping { Err(Error::Stopped) } else { Ok(running) }
     }
 
-    /// Signs and sends a block whose slot the guard has reserved.
+    /// Signs and sends a block that the guards have [permitted](Self::encode_permitted).
     pub(super) async fn sign(
         &self,
-        permit: &Permit,
+        permission: &Permission<'_>,
         slot: Slot,
         encoded: Encoded,
         hint: Hint,
     ) -> Result<Publication, Error> {
         let commitment = encoded.commitment();
         let bytes = commitment.layout().block_bytes();
-        // Peers may remember a block that our disk does not, and then this one must leave no trace.
+        // Peers may remember a block that our disk does not, and then this one must leave no trace there.
         self.may_publish(slot, bytes, Some(commitment.root())).await?;
-        self.on_disk(permit, move |store| store.guard().record(slot, commitment.root())).await??;
+        permission.record(commitment.root()).await?;
         let encoded = Arc::new(encoded);
-        self.once_caught_up(move |driver| driver.publish(slot, encoded, hint)).await
+        self.once_caught_up(slot, move |driver| driver.publish(slot, encoded, hint)).await
     }
 
     pub(super) async fn may_publish(
@@ -94,52 +114,88 @@ impl Node {
         bytes: u64,
         root: Option<Root>,
     ) -> Result<(), Error> {
-        self.once_caught_up(move |driver| Ok(driver.may_publish(slot, bytes, root)?)).await
+        self.once_caught_up(slot, move |driver| Ok(driver.may_publish(slot, bytes, root)?)).await
     }
 
     /// Runs a step of a publish on the network thread, and repeats it for a while if the node is catching up.
+    ///
+    /// If that takes too long, or the slot ends meanwhile, the error says what the node was waiting for.
     pub(super) async fn once_caught_up<T: Send + 'static>(
         &self,
+        slot: Slot,
         step: impl FnOnce(&mut Driver) -> Result<T, Error> + Clone + Send + 'static,
     ) -> Result<T, Error> {
-        let (patience, pause) = CATCHING_UP;
+        let (patience, longest_pause) = CATCHING_UP;
         let (mut waited, mut looked_at) = (Duration::ZERO, Instant::now());
-        let mut is_first_look = true;
+        let (mut is_first_look, mut cause_while_on_time) = (true, None);
         loop {
             let step = step.clone();
-            let look = move |driver: &mut Driver| {
-                (step(driver), driver.swarm().must_dial_to_sign(), driver.clock.real(patience))
+            let look = move |driver: &mut Driver| match step(driver) {
+                Err(Error::Refused(PublishError::CatchingUp)) => {
+                    Err(Wait::of(driver, slot, patience))
+                }
+                answer => Ok(answer),
             };
-            let (answer, is_uncapped, patience) = self.ask(look).await?;
+            let wait = match (self.ask(look).await?, cause_while_on_time.take()) {
+                (Ok(Err(Error::Refused(PublishError::WrongTime { .. }))), Some(cause)) => {
+                    return Err(Error::Refused(cause));
+                }
+                (Ok(answer), _) => return answer,
+                (Err(wait), earlier) => {
+                    cause_while_on_time = wait.is_on_time.then(|| wait.cause.clone()).or(earlier);
+                    wait
+                }
+            };
             // What the node sends meanwhile would count towards the block's cap, so this call cannot succeed.
-            if std::mem::take(&mut is_first_look)
-                && is_uncapped
-                && matches!(answer, Err(Error::Refused(PublishError::CatchingUp)))
-            {
-                tokio::time::sleep(patience / 8).await;
-                return answer;
+            if std::mem::take(&mut is_first_look) && wait.is_uncapped {
+                tokio::time::sleep(wait.patience / 8).await;
+                return Err(PublishError::CatchingUp.into());
             }
             waited += std::mem::replace(&mut looked_at, Instant::now()).elapsed().min(LONGEST_GAP);
-            match answer {
-                Err(Error::Refused(PublishError::CatchingUp)) if waited < patience => {
-                    tokio::time::sleep(pause).await;
-                }
-                answer => return answer,
+            if waited >= wait.patience {
+                return Err(wait.cause.into());
             }
+            // The shortest waits are for one round trip.
+            tokio::time::sleep((waited / 8).min(longest_pause)).await;
         }
     }
 }
 
-/// Encodes the block and makes its recipe, while the disk notes that the slot is being signed.
-pub(super) fn encode_and_reserve(
+/// What a publish knows of a node that is catching up.
+struct Wait {
+    /// The refusal to give if the wait is in vain.
+    cause: PublishError,
+    is_on_time: bool,
+    /// True if the node must dial more peers than the block's cap would allow.
+    is_uncapped: bool,
+    /// In real time.
+    patience: Duration,
+}
+
+impl Wait {
+    fn of(driver: &Driver, slot: Slot, patience: Duration) -> Self {
+        let swarm = driver.swarm();
+        let hindrance = swarm.hindrance().filter(|&it| it != Hindrance::Asking);
+        Self {
+            cause: hindrance.map_or(PublishError::CatchingUp, PublishError::Hindered),
+            is_on_time: swarm.live().members().is_time_for(slot),
+            is_uncapped: swarm.must_dial_to_sign(),
+            patience: driver.clock.real(patience),
+        }
+    }
+}
+
+/// A block's chunks and its recipe.
+pub(super) type Encoding = Result<(Encoded, Hint), TooLarge>;
+
+/// Encodes the block, and makes its recipe meanwhile.
+pub(super) fn encode_with_recipe(
     coding: &ThreadPool,
     stock: &SharedStock,
-    store: &Store,
     slot: Slot,
-    block: Block,
+    (block, encode): (Bytes, Encode),
     link_bytes_per_s: f64,
-) -> Result<(Encoded, Hint), Error> {
-    let (block, encode) = block.into_job();
+) -> Encoding {
     let (mut encoded, mut hint) = (None, Hint::default());
     // With threads to spare, a recipe costs little time, so faster links are priced as 500 Mbps to save their bytes.
     let most = if coding.current_num_threads() > 1 { 62.5e6 } else { f64::INFINITY };
@@ -152,7 +208,6 @@ pub(super) fn encode_and_reserve(
         scope.spawn(move |_| {
             *hint = stock.with(|stock| stock.hint(slot, block, salt, link_bytes_per_s))
         });
-        store.reserve(slot)
-    })?;
+    });
     Ok((encoded.expect("a scope waits for its work")?, hint))
 }

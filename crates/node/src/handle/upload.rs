@@ -23,7 +23,7 @@ pub(crate) enum Block {
     Uploaded(Box<Upload>),
 }
 
-type Encode = Box<dyn FnOnce() -> Result<Encoded, TooLarge> + Send>;
+pub(super) type Encode = Box<dyn FnOnce() -> Result<Encoded, TooLarge> + Send>;
 
 impl Node {
     /// Begins an upload of so many bytes, unless that would gain nothing or another is under way.

@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use rayon::ThreadPool;
 use swell_protocol::Slot;
 use swell_protocol::live::Cut;
-use swell_store::Store;
 
 use super::Node;
-use super::jobs::permit;
-use super::publish::encode_and_reserve;
+use super::permission::Permission;
+use super::publish::encode_with_recipe;
 use super::upload::Block;
 use crate::driver::Driver;
 use crate::error::Error;
@@ -40,18 +40,20 @@ impl Node {
         self.unattended(async move |node| {
             let _running = node.begin_publishing()?;
             node.may_publish(slot, 0, None).await?;
-            let permit = permit(&node.0.jobs.publishing).await;
-            let reserve = move |store: &Store| {
-                store.reserve(slot).and_then(|()| store.guard().begin_stream(slot))
-            };
-            node.on_disk(&permit, reserve).await??;
+            // No slice should go for a block that could not be signed.
+            if let Some(shared) = &node.0.guards.shared {
+                shared.check(slot).await?;
+            }
+            let permission = Permission::new(&node, slot, false);
+            permission.reserve(true).await?;
             // The writer is made there, so that it is dropped if this call is.
             let handle = node.clone();
             let open = move |driver: &mut Driver| {
                 let tape = driver.open_stream(slot)?;
                 Ok(StreamWriter { node: handle, slot, tape, is_untold: Arc::default() })
             };
-            node.once_caught_up(open).await
+            let outcome = node.once_caught_up(slot, open).await;
+            permission.explain(outcome)
         })
         .await
     }
@@ -92,28 +94,27 @@ impl StreamWriter {
         let (node, slot) = (&self.node, self.slot);
         let _running = node.begin_publishing()?;
         let streamed = self.cut_last().await?;
-        let (block, permit) = (self.tape.take(), permit(&node.0.jobs.publishing).await);
-        let (coding, stock) = (node.0.coding.clone(), node.0.stock.clone());
-        let (encoded, hint) = if streamed == 0 {
-            let rate = node.ask(|driver| driver.swarm().live().slow_downlink()).await?;
-            let encode = move |store: &_| {
-                encode_and_reserve(&coding, &stock, store, slot, Block::Bytes(block), rate)
-            };
-            node.on_disk(&permit, encode).await??
-        } else {
-            let encode = move |store: &Store| {
-                // The directory may have been replaced since the stream opened.
-                store.reserve(slot)?;
-                let encoded = coding.install(|| swell_codec::encode(block))?;
-                let hint = streams::ending(encoded.commitment().layout(), streamed);
-                Ok::<_, Error>((encoded, hint))
-            };
-            node.on_disk(&permit, encode).await??
+        let rate = node.ask(|driver| driver.swarm().live().slow_downlink()).await?;
+        let encode = move |coding: &ThreadPool, stock: &_, block, encode| {
+            if streamed == 0 {
+                return encode_with_recipe(coding, stock, slot, (block, encode), rate);
+            }
+            let encoded = coding.install(encode)?;
+            let hint = streams::ending(encoded.commitment().layout(), streamed);
+            Ok((encoded, hint))
         };
+        // The slot is reserved again, since the directory may have been replaced while the stream was open.
+        let (permission, block) =
+            (Permission::new(node, slot, false), Block::Bytes(self.tape.take()));
+        let (_permit, encoded, hint) = node.encode_permitted(&permission, block, encode).await?;
         let root = encoded.commitment().root();
         node.ask(move |driver| driver.items.planner.streams.outbound.seal(slot, root)).await?;
-        self.check()?;
-        node.sign(&permit, slot, encoded, hint).await
+        let outcome = async {
+            self.check()?;
+            node.sign(&permission, slot, encoded, hint).await
+        };
+        let outcome = outcome.await;
+        permission.explain(outcome)
     }
 
     /// Sends the last slice, if one is worth sending. Gives the length of all that have gone.

@@ -4,7 +4,8 @@ use axum::Json;
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use swell_protocol::{AheadError, PublishError, Reason};
+use swell_guard::GuardRefusal;
+use swell_protocol::{AheadError, Hindrance, PublishError, Reason};
 use swell_store::GuardError;
 
 use super::model::Problem;
@@ -67,8 +68,21 @@ impl From<Error> for Failure {
             Error::Refused(TooLarge { .. }) | Error::OverLimit { .. } => {
                 (StatusCode::PAYLOAD_TOO_LARGE, "too_large")
             }
-            Error::Refused(CatchingUp | PublishError::Hindered(_))
-            | Error::NotAhead(AheadError::LacksSet(_)) => {
+            Error::Refused(PublishError::Hindered(hindrance)) => {
+                let word = match hindrance {
+                    Hindrance::Standby | Hindrance::AwaitsPromotion | Hindrance::LeaseElsewhere => {
+                        "standby"
+                    }
+                    Hindrance::GuardUnreachable => "guard_unavailable",
+                    _ => "catching_up",
+                };
+                return Self::unavailable(word, Reason::Signing(*hindrance));
+            }
+            Error::SharedGuard(GuardRefusal::Fault(_)) => {
+                (StatusCode::SERVICE_UNAVAILABLE, "guard_unavailable")
+            }
+            Error::NotPromoted => (StatusCode::CONFLICT, "not_promoted"),
+            Error::Refused(CatchingUp) | Error::NotAhead(AheadError::LacksSet(_)) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "catching_up")
             }
             Error::CatchingUp(reason) => return Self::unavailable("catching_up", *reason),
@@ -87,9 +101,12 @@ impl From<Error> for Failure {
             Error::Refused(PublishError::LeftOpen(_)) => (StatusCode::REQUEST_TIMEOUT, "timeout"),
             Error::Refused(AlreadySigned(..) | PublishError::Streamed(_))
             | Error::NotAhead(AheadError::Published(_))
-            | Error::Guard(GuardError::AlreadySigned(..) | GuardError::MayHaveSigned(_)) => {
-                (StatusCode::CONFLICT, "already_signed")
-            }
+            | Error::SharedGuard(_)
+            | Error::Guard(
+                GuardError::AlreadySigned(..)
+                | GuardError::MayHaveSigned(_)
+                | GuardError::SignedElsewhere(..),
+            ) => (StatusCode::CONFLICT, "already_signed"),
             Error::Guard(_) | Error::EpochNotKept(_) | Error::NotSaved(_) => {
                 (StatusCode::INSUFFICIENT_STORAGE, "disk_failed")
             }

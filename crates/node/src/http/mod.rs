@@ -18,6 +18,7 @@ mod lobby;
 mod members;
 mod memory;
 pub mod model;
+mod promote;
 mod range;
 mod routes;
 mod scrapes;
@@ -130,6 +131,7 @@ impl FromRef<Shared> for Node {
         drain::begin_drain,
         drain::drain_status,
         drain::cancel_drain,
+        promote::promote,
         routes::healthz,
         routes::readyz,
         routes::metrics,
@@ -305,6 +307,7 @@ fn router(tokens: Tokens) -> Router<Shared> {
         .route("/v1/slots/{slot}/explain", get(routes::explain_slot))
         .route("/v1/events", get(events::events))
         .route("/v1/status", get(routes::status))
+        .route("/v1/promote", post(promote::promote))
         .route(
             "/v1/drain",
             post(drain::begin_drain).get(drain::drain_status).delete(drain::cancel_drain),

@@ -3,6 +3,7 @@
 //! It is safe beside a running node. It takes no lock, writes nothing in the data directory, asks
 //! the API only for the status, and never shows the validator's key to a peer.
 
+mod guard;
 mod host;
 mod link;
 mod peers;
@@ -139,10 +140,9 @@ fn examine(findings: &mut Findings, config: &ConfigFile) {
     let secret = findings.require("key", config::read_key(&config.key_file));
     let key = secret.as_ref().map(|secret| secret.public());
     let mut roster = findings.require("roster", RosterFile::load(&config.roster));
-    if key.is_some() && roster.is_some() {
-        findings
-            .require("config", Builder::from_config(config).and_then(|builder| builder.check()));
-    }
+    let builder = (key.is_some() && roster.is_some()).then(|| Builder::from_config(config));
+    let builder = builder.and_then(|it| findings.require("config", it));
+    builder.iter().for_each(|builder| _ = findings.require("config", builder.check()));
     let apis = || [config.api].into_iter().chain(config.api_tls);
     if config.monitor.is_some_and(|monitor| apis().any(|api| overlap(monitor, api))) {
         findings.fail("config", "`monitor` has the API's port", "give it another");
@@ -207,6 +207,9 @@ fn examine(findings: &mut Findings, config: &ConfigFile) {
     }
     if let Some(status) = status.filter(|_| config.upstreams.is_empty()) {
         link::check(findings, status);
+    }
+    if let Some(builder) = builder.filter(|_| config.upstreams.is_empty()) {
+        guard::check(findings, config, &builder, status);
     }
     host::check_clock(findings, roster.as_ref(), status);
     host::check_disk(findings, config, roster.as_ref(), status);
@@ -307,7 +310,7 @@ fn check_node(findings: &mut Findings, config: &ConfigFile, status: Option<&Stat
             findings.ok("node", format!("running and ready, with {links} links"));
         } else if swarm.standby {
             let found = "another node is running with this key, so this one is on standby and signs nothing";
-            let fix = "leave it as a hot spare, which takes over if the other stops; or else stop one of them";
+            let fix = "leave it as a hot spare; or else stop one of them";
             findings.fail("node", found, fix);
         } else {
             let fix = if swarm.peer_rosters.outvoted || swarm.peer_rosters.outvoted_on_settings {

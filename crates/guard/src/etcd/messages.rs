@@ -1,0 +1,227 @@
+//! The fields of etcd's gRPC API, version 3, that the guard uses. They are declared here so that no build needs `protoc`.
+
+use prost::{Message, Oneof};
+
+/// A request, with the method that takes it.
+pub trait Call: Message + Clone + 'static {
+    const PATH: &str;
+    type Reply: Message + Default + 'static;
+}
+
+macro_rules! calls {
+    ($($request:ty: $path:literal -> $reply:ty;)*) => {$(
+        impl Call for $request {
+            const PATH: &str = concat!("/etcdserverpb.", $path);
+            type Reply = $reply;
+        }
+    )*};
+}
+
+calls! {
+    Txn: "KV/Txn" -> TxnReply;
+    Grant: "Lease/LeaseGrant" -> Lease;
+    KeepAlive: "Lease/LeaseKeepAlive" -> Lease;
+    Revoke: "Lease/LeaseRevoke" -> ();
+    Authenticate: "Auth/Authenticate" -> Token;
+}
+
+/// Runs `success` if all of `compare` hold, and else `failure`, as one atomic step.
+#[derive(Clone, Message)]
+pub struct Txn {
+    #[prost(message, repeated, tag = "1")]
+    pub compare: Vec<Compare>,
+    #[prost(message, repeated, tag = "2")]
+    pub success: Vec<Op>,
+    #[prost(message, repeated, tag = "3")]
+    pub failure: Vec<Op>,
+}
+
+#[derive(Clone, Message)]
+pub struct Compare {
+    #[prost(int32, tag = "1")]
+    relation: i32,
+    #[prost(int32, tag = "2")]
+    target: i32,
+    #[prost(string, tag = "3")]
+    key: String,
+    #[prost(int64, optional, tag = "6")]
+    mod_revision: Option<i64>,
+    #[prost(bytes = "vec", optional, tag = "7")]
+    value: Option<Vec<u8>>,
+}
+
+impl Compare {
+    const EQUAL: i32 = 0;
+    const LESS: i32 = 2;
+    const OF_MOD_REVISION: i32 = 2;
+    const OF_VALUE: i32 = 3;
+
+    /// The key was last written at this revision.
+    pub fn written_at(key: String, revision: i64) -> Self {
+        let (relation, target) = (Self::EQUAL, Self::OF_MOD_REVISION);
+        Self { relation, target, key, mod_revision: Some(revision), value: None }
+    }
+
+    pub fn absent(key: String) -> Self {
+        Self::written_at(key, 0)
+    }
+
+    /// The key exists, and has this value.
+    pub fn equal(key: String, value: impl Into<Vec<u8>>) -> Self {
+        let (relation, target) = (Self::EQUAL, Self::OF_VALUE);
+        Self { relation, target, key, mod_revision: None, value: Some(value.into()) }
+    }
+
+    /// The key exists, and its value sorts before this one.
+    pub fn less(key: String, value: String) -> Self {
+        Self { relation: Self::LESS, ..Self::equal(key, value) }
+    }
+}
+
+#[derive(Clone, Message)]
+pub struct Op {
+    #[prost(oneof = "Action", tags = "1, 2, 3")]
+    action: Option<Action>,
+}
+
+#[derive(Clone, Oneof)]
+enum Action {
+    #[prost(message, tag = "1")]
+    Get(Range),
+    #[prost(message, tag = "2")]
+    Put(Put),
+    #[prost(message, tag = "3")]
+    Delete(Range),
+}
+
+/// The keys from `key` up to `end`, or `key` alone if `end` is empty.
+#[derive(Clone, Message)]
+struct Range {
+    #[prost(string, tag = "1")]
+    key: String,
+    #[prost(string, tag = "2")]
+    end: String,
+    #[prost(int64, tag = "3")]
+    limit: i64,
+    #[prost(int32, tag = "5")]
+    order: i32,
+}
+
+#[derive(Clone, Message)]
+struct Put {
+    #[prost(string, tag = "1")]
+    key: String,
+    #[prost(bytes = "vec", tag = "2")]
+    value: Vec<u8>,
+    #[prost(int64, tag = "3")]
+    lease: i64,
+}
+
+impl Op {
+    const DESCENDING: i32 = 2;
+
+    fn of(action: Action) -> Self {
+        Self { action: Some(action) }
+    }
+
+    pub fn get(key: String) -> Self {
+        Self::of(Action::Get(Range { key, ..Range::default() }))
+    }
+
+    /// Reads the last key from `key` up to `end`. etcd reads all of them to find it.
+    pub fn get_last(key: String, end: String) -> Self {
+        Self::of(Action::Get(Range { key, end, limit: 1, order: Self::DESCENDING }))
+    }
+
+    pub fn put(key: String, value: impl Into<Vec<u8>>) -> Self {
+        Self::put_leased(key, value, 0)
+    }
+
+    pub fn put_leased(key: String, value: impl Into<Vec<u8>>, lease: i64) -> Self {
+        Self::of(Action::Put(Put { key, value: value.into(), lease }))
+    }
+
+    pub fn delete(key: String, end: String) -> Self {
+        Self::of(Action::Delete(Range { key, end, ..Range::default() }))
+    }
+}
+
+#[derive(Clone, Message)]
+pub struct TxnReply {
+    #[prost(message, repeated, tag = "3")]
+    replies: Vec<OpReply>,
+}
+
+impl TxnReply {
+    /// All that the transaction has read.
+    pub fn entries(self) -> impl Iterator<Item = Entry> {
+        self.replies.into_iter().filter_map(|reply| reply.got).flat_map(|got| got.entries)
+    }
+}
+
+#[derive(Clone, Message)]
+struct OpReply {
+    #[prost(message, optional, tag = "1")]
+    got: Option<Got>,
+}
+
+#[derive(Clone, Message)]
+struct Got {
+    #[prost(message, repeated, tag = "2")]
+    entries: Vec<Entry>,
+}
+
+#[derive(Clone, Message)]
+pub struct Entry {
+    #[prost(string, tag = "1")]
+    pub key: String,
+    #[prost(int64, tag = "3")]
+    pub mod_revision: i64,
+    #[prost(bytes = "vec", tag = "5")]
+    pub value: Vec<u8>,
+    #[prost(int64, tag = "6")]
+    pub lease: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct Grant {
+    #[prost(int64, tag = "1")]
+    pub seconds: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct KeepAlive {
+    #[prost(int64, tag = "1")]
+    pub lease: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct Revoke {
+    #[prost(int64, tag = "1")]
+    pub lease: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct Lease {
+    #[prost(int64, tag = "2")]
+    pub id: i64,
+    /// It is not positive for a lease that has run out.
+    #[prost(int64, tag = "3")]
+    pub seconds: i64,
+}
+
+#[derive(Clone, Message)]
+#[prost(skip_debug)]
+pub struct Authenticate {
+    #[prost(string, tag = "1")]
+    pub user: String,
+    #[prost(string, tag = "2")]
+    pub password: String,
+}
+
+#[derive(Clone, Message)]
+#[prost(skip_debug)]
+pub struct Token {
+    #[prost(string, tag = "2")]
+    pub token: String,
+}

@@ -1,0 +1,206 @@
+//! Which guards a node is to have, and where their files are.
+
+#[cfg(feature = "etcd")]
+mod etcd;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use swell_guard::{EtcdAccess, GuardFault, GuardSetting, SharedGuard, id_file};
+use swell_protocol::{Config, Slot};
+use swell_store::{Options, SecondGuard, Store};
+
+use super::{GuardKind, Guards, SharedLink};
+use crate::config::{self, ConfigFile, FileError};
+use crate::driver::inbox::Mailer;
+use crate::start_error::StartError;
+
+/// The guards of a node that has yet to start.
+#[derive(Default)]
+pub struct GuardSettings {
+    pub setting: GuardSetting,
+    /// The embedder's guard, which takes the place of the setting.
+    pub custom: Option<Arc<dyn SharedGuard>>,
+    pub access: EtcdAccess,
+    pub id_file: Option<PathBuf>,
+    /// Where the second guard file is kept.
+    pub folder: Option<PathBuf>,
+}
+
+/// What [`Builder::init_guard`](crate::Builder::init_guard) has done.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct GuardInit {
+    /// The file that has the new id. Every host of the key needs a copy.
+    pub id_file: PathBuf,
+    /// The first slot that the key may sign.
+    pub floor: Slot,
+    /// True if etcd had an id for the key. Nodes that have that id now sign nothing.
+    pub has_replaced: bool,
+}
+
+/// Why a guard cannot be set up.
+#[derive(Debug, thiserror::Error)]
+pub enum GuardSetupError {
+    /// The key has a shared guard's id beside it, in this file, and the node was given no shared guard.
+    #[error(
+        "{} shows that this key has a shared guard, and it must not sign without that; set `guard` to its \
+         etcd://HOST:PORT, or delete that file on all the key's hosts to leave the guard",
+        .0.display()
+    )]
+    Forgotten(PathBuf),
+    /// The guard is not etcd.
+    #[error("no etcd is named; give --guard etcd://HOST:PORT,… or set `guard` in the config")]
+    NotEtcd,
+    /// The crate was built without its feature `etcd`.
+    #[error("this build has no client for etcd; turn on swell-node's feature `etcd`")]
+    NotBuilt,
+    /// The builder was not told where the id is kept.
+    #[error("a guard on etcd needs a file for its id; give one with `Builder::guard_id_file`")]
+    NoIdFile,
+    /// Only one of two settings that go together is given.
+    #[error("`{0}` and `{1}` go together; set both, or neither")]
+    Unpaired(&'static str, &'static str),
+    /// The certificates for etcd cannot be used.
+    #[error(
+        "cannot set up TLS for etcd ({0}); check `guard_ca_file`, `guard_cert_file` and `guard_key_file`"
+    )]
+    Tls(String),
+    /// Nothing shows how far a chain that tells its slots has come.
+    #[error(
+        "this key has had a guard, and nothing here shows its chain's slot; give --floor, above every slot that \
+         the key may have signed"
+    )]
+    UnknownSlot,
+    /// The guard does not answer, or is not the key's.
+    #[error(transparent)]
+    Fault(#[from] GuardFault),
+}
+
+impl GuardSettings {
+    /// The guards that a config names. It reads the files for etcd, if that is the guard.
+    pub fn of(file: &ConfigFile) -> Result<Self, StartError> {
+        let setting = file.guard.clone().unwrap_or_default();
+        let is_etcd = matches!(setting, GuardSetting::Etcd(_));
+        let beside_key = file.key_file.parent().filter(|_| file.key_file.is_file());
+        Ok(Self {
+            setting,
+            custom: None,
+            access: if is_etcd { read_access(file)? } else { EtcdAccess::default() },
+            id_file: Some(file.guard_id_path()),
+            folder: (file.guard_dir.clone())
+                .or_else(|| second_state_directory(&file.data_dir))
+                .or(beside_key.map(Path::to_owned)),
+        })
+    }
+
+    fn kind(&self) -> GuardKind {
+        match self.setting {
+            _ if self.custom.is_some() => GuardKind::Custom,
+            GuardSetting::Peers => GuardKind::Peers,
+            GuardSetting::Local => GuardKind::Local,
+            GuardSetting::Etcd(_) => GuardKind::Etcd,
+        }
+    }
+
+    /// The shared guard, if there is one. It has yet to connect.
+    pub fn shared(&self, network: &Network) -> Result<Option<Arc<dyn SharedGuard>>, StartError> {
+        let bound = self.id_file.as_ref().filter(|path| path.symlink_metadata().is_ok());
+        match (self.kind(), bound) {
+            (GuardKind::Custom, _) => Ok(self.custom.clone()),
+            #[cfg(feature = "etcd")]
+            (GuardKind::Etcd, _) => Ok(Some(Arc::new(self.etcd(network)?))),
+            #[cfg(not(feature = "etcd"))]
+            (GuardKind::Etcd, _) => Err(GuardSetupError::NotBuilt.into()),
+            (_, Some(path)) => Err(GuardSetupError::Forgotten(path.clone()).into()),
+            (_, None) => Ok(None),
+        }
+    }
+
+    /// Where the second guard file is to be. A shared guard needs none.
+    pub fn second_file(&self, network: &Network) -> Option<PathBuf> {
+        let is_needed = matches!(self.kind(), GuardKind::Peers | GuardKind::Local);
+        let key = &network.key[..8];
+        Some(
+            self.folder
+                .as_ref()
+                .filter(|_| is_needed)?
+                .join(format!("signed-{key}-{}", network.id)),
+        )
+    }
+
+    /// Opens the second file, or starts to poll the shared guard. A follower signs no header, and has neither.
+    pub fn open(
+        &self,
+        (config, network): (&Config, &Network),
+        (store, options): (&Store, Options),
+        mailer: Mailer,
+    ) -> Result<Guards, StartError> {
+        let mut guards =
+            Guards { kind: GuardKind::Peers, second: None, shared: None, has_warned: false.into() };
+        if !config.upstreams.is_empty() {
+            return Ok(guards);
+        }
+        guards.kind = self.kind();
+        if let Some(guard) = self.shared(network)? {
+            guards.shared = Some(SharedLink::start(guard, store, mailer)?);
+        } else if let Some(path) = self.second_file(network) {
+            match SecondGuard::open(&path, &config.chain, &config.key, options) {
+                Ok(second) => guards.second = Some(second),
+                Err(error) => tracing::warn!(
+                    %error,
+                    path = %path.display(),
+                    "cannot keep a second guard file, so a lost data directory loses the record of signed slots; \
+                     set `guard_dir` to a folder that this node may write to"
+                ),
+            }
+        }
+        Ok(guards)
+    }
+}
+
+/// Names one key's slots. A network that is launched again with another genesis time has slots of its own.
+pub struct Network {
+    /// The public key, in hex.
+    key: String,
+    id: String,
+}
+
+impl Network {
+    pub fn of(config: &Config, genesis_unix_ms: Option<u64>) -> Self {
+        let id = config::fingerprint(&(config.chain.0, genesis_unix_ms));
+        Self { key: config.key.public().to_string(), id }
+    }
+}
+
+impl ConfigFile {
+    /// The file that has the id of this key's shared guard, if the key has one.
+    pub fn guard_id_path(&self) -> PathBuf {
+        self.guard_id_file.clone().unwrap_or_else(|| id_file::beside(&self.key_file))
+    }
+}
+
+/// A folder of the service's that does not hold the data directory, if systemd has made several.
+fn second_state_directory(data_dir: &Path) -> Option<PathBuf> {
+    let folders = Vec::from_iter(std::env::split_paths(&std::env::var_os("STATE_DIRECTORY")?));
+    let is_apart = |folder: &&PathBuf| !data_dir.starts_with(folder);
+    folders.iter().rfind(is_apart).filter(|_| folders.len() > 1).cloned()
+}
+
+fn read_access(file: &ConfigFile) -> Result<EtcdAccess, StartError> {
+    let read_pem = |path: &Path| match config::read_text(path)? {
+        text if text.contains("-----BEGIN ") => Ok(text),
+        _ => Err(FileError::new(path, "it has no certificate or key; give a file in PEM")),
+    };
+    let identity = match (&file.guard_cert_file, &file.guard_key_file) {
+        (Some(chain), Some(key)) => Some((read_pem(chain)?, config::read_secret(key)?)),
+        (None, None) => None,
+        _ => return Err(GuardSetupError::Unpaired("guard_cert_file", "guard_key_file").into()),
+    };
+    let login = match (&file.guard_user, &file.guard_password_file) {
+        (Some(user), Some(password)) => Some((user.clone(), config::read_secret(password)?)),
+        (None, None) => None,
+        _ => return Err(GuardSetupError::Unpaired("guard_user", "guard_password_file").into()),
+    };
+    let authorities = file.guard_ca_file.as_deref().map(read_pem).transpose()?;
+    Ok(EtcdAccess { authorities, identity, login })
+}
