@@ -9,7 +9,7 @@ import time
 from urllib.parse import parse_qsl, urlencode
 
 from .steps import require
-from .streams import Events, StreamWriter, split_stream
+from .streams import Events, StreamReader, StreamWriter, split_stream
 
 # The bodies of these replies are long and polled often, and no check reads them.
 UNRECORDED = ("/v1/status", "/openapi.json")
@@ -95,13 +95,13 @@ class Api:
         fields |= {"method": method, "path": path, "query": dict(parse_qsl(query))}
         return self.note("call", patience=patience, status=None, is_open=True, **fields)
 
-    def end_call(self, entry, connection):
+    def end_call(self, entry, connection, read=http.client.HTTPResponse.read):
         """Reads the reply, if there is a connection, and completes the call's entry."""
         parts = ()
         with contextlib.suppress(OSError, http.client.HTTPException):
             if connection:
                 response = connection.getresponse()
-                parts = response.status, response.read(), response.headers
+                parts = response.status, read(response), response.headers
         end = time.time()
         reply, path = Reply(*parts, seconds=end - entry["t"]), entry["path"]
         if reply.json is not None:
@@ -197,6 +197,10 @@ class Api:
     def read_stream(self, slot, **query):
         """The reply's `body` is the slices' bytes, and its `json` says how the stream ended."""
         return self.call(f"/v1/slots/{slot}/stream", **query)
+
+    def follow_stream(self, slot, **query):
+        """Like `read_stream`, but returns a `StreamReader` at once."""
+        return StreamReader(self, self.target(f"/v1/slots/{slot}/stream", query))
 
     def header(self, root, **query):
         return self.call(f"/v1/blocks/{root}/header", **query)

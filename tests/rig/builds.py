@@ -69,7 +69,8 @@ def lying_peer(name):
 def library(name):
     """A C file of this folder, as a library to preload."""
     source = Path(__file__).with_name(f"{name}.c")
-    out = TARGET / f"tests/{name}-{hashlib.sha256(source.read_bytes()).hexdigest()[:12]}.so"
+    text = source.read_bytes() + source.with_name("knobs.h").read_bytes()
+    out = TARGET / f"tests/{name}-{hashlib.sha256(text).hexdigest()[:12]}.so"
 
     def make():
         if not out.exists():

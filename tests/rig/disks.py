@@ -57,9 +57,14 @@ class Disk:
 
     def wipe_host(self):
         """Also deletes whatever the node has written beside its key."""
-        self.damage("host wiped")
+        self.wipe()
+        self.wipe_beside_key()
+
+    def wipe_beside_key(self):
+        """Deletes what the node has written outside its data directory, such as a second guard."""
+        self.node.note("host_files_lost")
         for path in self.node.home.iterdir():
-            if path.name not in PROVISIONED:
+            if path.name not in PROVISIONED and path != self.path:
                 _remove(path)
 
     def back_up(self):
@@ -94,11 +99,12 @@ class Disk:
 
     # Failing.
 
-    def fail(self, faults, file="", percent=100, delay_ms=400, positioned_only=False):
+    def fail(self, faults, file="", percent=100, delay_ms=400, positioned_only=False, page=-1):
         """Has so many percent of the calls fail or be slow, on files whose names contain `file`.
-        With `positioned_only`, `read` and `write` work, and only `pread` and `pwrite` do not."""
+        With `positioned_only`, `read` and `write` work, and only `pread` and `pwrite` do not.
+        With `page`, `pread` fails only in that 4 kB page of a file."""
         self.node.note("disk_fault", fault=Fault(faults).name if faults else None)
-        self.node.knobs.turn(file=file.encode(), percent=percent, delay_ms=delay_ms)
+        self.node.knobs.turn(file=file.encode(), percent=percent, delay_ms=delay_ms, page=page)
         self.node.knobs.turn(positioned_only=positioned_only, faults=faults)
 
     def mend(self):
@@ -112,10 +118,10 @@ class Disk:
         yield
         self.mend()
 
-    def limit_files(self, is_limited=True):
-        """The kernel refuses every write of the running process to any file, its log included."""
+    def limit_files(self, is_limited=True, size=1):
+        """The kernel lets the running process write no file beyond `size`, not even its log."""
         self.node.note("disk_fault", fault="LIMITED" if is_limited else None)
-        limits = (1 if is_limited else resource.RLIM_INFINITY, resource.RLIM_INFINITY)
+        limits = (size if is_limited else resource.RLIM_INFINITY, resource.RLIM_INFINITY)
         resource.prlimit(self.node.process.pid, resource.RLIMIT_FSIZE, limits)
 
     # A file system of its own.

@@ -6,7 +6,7 @@
 #include <unistd.h>
 
 static volatile struct {
-    int64_t lost_ns, skew_ms, faults, percent, delay_ms, positioned_only;
+    int64_t lost_ns, skew_ms, faults, percent, delay_ms, positioned_only, page;
     char file[64];
 } *knobs;
 

@@ -14,6 +14,7 @@ class _Layout(ctypes.Structure):
         ("percent", ctypes.c_int64),
         ("delay_ms", ctypes.c_int64),
         ("positioned_only", ctypes.c_int64),
+        ("page", ctypes.c_int64),
         ("file", ctypes.c_char * 64),
     ]
 

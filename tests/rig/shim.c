@@ -69,7 +69,7 @@ ssize_t write(int file, const void *bytes, size_t length) {
 
 ssize_t pread64(int file, void *bytes, size_t length, off64_t at) {
     REAL(pread64);
-    int error = read_error(file);
+    int error = knobs && (knobs->page < 0 || at / 4096 == knobs->page) ? read_error(file) : 0;
     return error ? FAIL(error) : real(file, bytes, length, at);
 }
 

@@ -1,4 +1,4 @@
-"""The calls that stay open: writing a block as a stream, and following a node's events."""
+"""The calls that stay open: writing and reading a block as a stream, and following a node's events."""
 
 import contextlib
 import http.client
@@ -8,14 +8,18 @@ import time
 from .steps import background, require
 
 
-def split_stream(body):
-    """The bytes of a stream's slices, and its last line, which is None if the reply was cut."""
+def _slices(body):
     slices, at = [], 0
     while length := int.from_bytes(body[at : at + 4]):
         slices.append(body[at + 4 : at + 4 + length])
         at += 4 + length
-    last_line = body[at + 4 :]
-    return b"".join(slices), json.loads(last_line) if last_line else None
+    return b"".join(slices), body[at + 4 :]
+
+
+def split_stream(body):
+    """The bytes of a stream's slices, and its last line, which is None if the reply was cut."""
+    data, last_line = _slices(body)
+    return data, json.loads(last_line) if last_line else None
 
 
 class StreamWriter:
@@ -47,6 +51,29 @@ class StreamWriter:
 
     def abandon(self):
         self.connection.close()
+
+
+class StreamReader:
+    """`body` has the slices' bytes that have come so far. `wait` returns the whole reply."""
+
+    def __init__(self, node, target, seconds=120):
+        self._received = bytearray()
+        entry, connection = (
+            node.begin_call("GET", target, seconds, headers={}),
+            node.connect(seconds),
+        )
+        node.sandbox.callback(connection.close)
+        connection.request("GET", target, None, node.authorization)
+        self.wait = background(node.end_call, entry, connection, self._read).result
+
+    def _read(self, response):
+        while part := response.read1():
+            self._received += part
+        return bytes(self._received)
+
+    @property
+    def body(self):
+        return _slices(bytes(self._received))[0]
 
 
 class Events(list):
