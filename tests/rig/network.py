@@ -146,6 +146,14 @@ class Network:
             if stake
         ]
 
+    def hide(self, nodes):
+        """Takes these nodes' addresses out of the first set. It drops no packet."""
+        keys, entries = {node.key for node in nodes}, self.roster["epoch"][0]["validators"]
+        for entry in entries:
+            if entry["key"] in keys:
+                del entry["address"]
+        self.roster.set_epoch(validators=entries)
+
     def epoch(self, first_slot, members, **fields):
         """A set, for `give` or `roster.add`."""
         seed, validators = os.urandom(32).hex(), self.entries(members)

@@ -1,4 +1,4 @@
-"""The calls that stay open: writing and reading a block as a stream, and following a node's events."""
+"""The calls that stay open: writing and reading a stream, and following events."""
 
 import contextlib
 import http.client
