@@ -90,7 +90,7 @@ func (c *Client) Get(ctx context.Context, root Root, slot uint64, wait time.Dura
 	return c.call(ctx, get("/v1/blocks/%s?slot=%d&timeout_ms=%d", root, slot, wait.Milliseconds()))
 }
 
-// GetByRoot is [Client.Get] for a block whose slot is not known.
+// GetByRoot is [Client.Get] for a block whose slot is not known. It never gives [ErrExpired].
 func (c *Client) GetByRoot(ctx context.Context, root Root, wait time.Duration) ([]byte, error) {
 	return c.call(ctx, get("/v1/blocks/%s?timeout_ms=%d", root, wait.Milliseconds()))
 }
@@ -105,12 +105,17 @@ func (c *Client) GetRange(ctx context.Context, root Root, offset, length uint32,
 	return c.call(ctx, r)
 }
 
-// Header gives the signed header of the latest retained block with this root.
+// Header gives the latest signed header that the node has for this root.
 func (c *Client) Header(ctx context.Context, root Root) (Header, error) {
 	return ask[Header](ctx, c, get("/v1/blocks/%s/header", root))
 }
 
-// SlotBlocks lists a slot's proposers and blocks.
+// HeaderOfSlot gives the signed header of the block with this root in a slot.
+func (c *Client) HeaderOfSlot(ctx context.Context, root Root, slot uint64) (Header, error) {
+	return ask[Header](ctx, c, get("/v1/blocks/%s/header?slot=%d", root, slot))
+}
+
+// SlotBlocks lists a slot's proposers, the blocks that the node has heard of, and the proposers that it has not.
 func (c *Client) SlotBlocks(ctx context.Context, slot uint64) (SlotBlocks, error) {
 	return ask[SlotBlocks](ctx, c, get("/v1/slots/%d/blocks", slot))
 }

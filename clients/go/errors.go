@@ -4,6 +4,8 @@ package swell
 type Refusal struct {
 	Word    string `json:"error"`
 	Message string `json:"message"`
+	// Reason is the cause of "catching_up" and "not_ready", such as "no_quorum" or "behind".
+	Reason string `json:"reason"`
 }
 
 func (r *Refusal) Error() string { return r.Word + ": " + r.Message }
@@ -16,9 +18,9 @@ func (r *Refusal) Is(target error) bool {
 
 // The ways in which [Client.Get] gives no block.
 var (
-	// ErrMissing is not final: the block may still come.
+	// ErrMissing says that the block has not arrived at this node. It may still come.
 	ErrMissing = &Refusal{Word: "missing"}
-	// ErrExpired is the same, for a block that will come only if some chain supplies it.
+	// ErrExpired says that the slot which was named is past retention. The block will come only if some chain supplies it.
 	ErrExpired = &Refusal{Word: "expired"}
 	// ErrInvalid is final, and every honest node says it.
 	ErrInvalid = &Refusal{Word: "invalid"}

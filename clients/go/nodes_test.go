@@ -150,6 +150,11 @@ func TestEveryCallOfTheAPI(t *testing.T) {
 	n.expect(bytes.Equal(must(reader.GetRange(ctx, root, 10, 30, wait)), block[10:40]), "another range")
 	n.expect(must(reader.Header(ctx, root)).Proposer == set.Validators[2].Key, "another proposer")
 	n.expect(must(reader.SlotBlocks(ctx, 1)).Blocks[0].Root == root, "another block")
+	n.expect(must(reader.HeaderOfSlot(ctx, root, 1)).Slot == 1, "another slot")
+	_, absent := reader.HeaderOfSlot(ctx, root, 0)
+	n.expect(errors.Is(absent, ErrMissing), absent)
+	full, empty := must(reader.SlotBlocks(ctx, 1)), must(reader.SlotBlocks(ctx, 2))
+	n.expect(full.KnowsAllProposers && len(full.Unheard) == 0 && !empty.KnowsAllProposers, full, empty)
 	certificate := must(reader.Certificate(ctx, root, 1, set.Validators[2].Key, TwoThirds, wait))
 	n.expect(must(proposer.VerifyCertificate(ctx, certificate)).Threshold == TwoThirds, "another threshold")
 	certificate[len(certificate)-1] ^= 1

@@ -27,7 +27,7 @@ type StreamEnd struct {
 	Verdict    string `json:"verdict"`
 	Root       Root   `json:"root"`
 	BlockBytes uint64 `json:"block_bytes"`
-	// Reason says how the node knows that the stream is abandoned.
+	// Reason is "withdrawn" or "contradicted" if the stream is abandoned. After a timeout, it may say why the node has not caught up.
 	Reason string `json:"reason"`
 }
 

@@ -126,11 +126,22 @@ type Verified struct {
 	Threshold   Threshold `json:"threshold"`
 }
 
-// SlotBlocks lists a slot's proposers, and those of their blocks that a node has heard of.
+// SlotBlocks is what one node knows of a slot. It never says that a proposer has no block.
 type SlotBlocks struct {
-	Slot      uint64      `json:"slot"`
-	Proposers []string    `json:"proposers"`
-	Blocks    []SlotBlock `json:"blocks"`
+	Slot      uint64   `json:"slot"`
+	Proposers []string `json:"proposers"`
+	// KnowsAllProposers is false if the node knows no proposer, or the chain may still name another.
+	KnowsAllProposers bool        `json:"knows_all_proposers"`
+	Blocks            []SlotBlock `json:"blocks"`
+	// Unheard are the proposers whose header the node lacks. Other nodes may have their blocks.
+	Unheard []string `json:"unheard"`
+}
+
+// Cause says why a node is not ready.
+type Cause struct {
+	// Reason is a word for programs, such as "no_quorum".
+	Reason  string `json:"reason"`
+	Message string `json:"message"`
 }
 
 // SlotBlock is one block of a slot.
@@ -202,6 +213,8 @@ type Status struct {
 	Ready      bool   `json:"ready"`
 	Standby    bool   `json:"standby"`
 	SafeToWipe bool   `json:"safe_to_wipe"`
+	// NotReady is nil if the node is ready.
+	NotReady *Cause `json:"not_ready"`
 	// NextTurn is nil if none is in sight. NextTurnInMs is nil too if the chain advances the slots.
 	NextTurn      *uint64 `json:"next_turn"`
 	NextTurnInMs  *uint64 `json:"next_turn_in_ms"`

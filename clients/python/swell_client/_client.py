@@ -165,19 +165,23 @@ class Swell:
         slot: int | None = None,
         part: range | None = None,
     ) -> bytes:
-        """Gives a block or a `part` of it, or raises `Refused` with missing, expired or invalid."""
+        """Gives a block or a `part` of it, or raises `Refused` with missing, expired or invalid.
+
+        Only a call that names the `slot`, or a later one, can be told that the block has expired.
+        """
         if part is not None and not (part and part.step == 1 and part.start >= 0):
             raise ValueError("a part is a range of one byte or more, with no step")
         headers = {"Range": f"bytes={part.start}-{part.stop - 1}"} if part else {}
         query = f"timeout_ms={timeout_ms}" + ("" if slot is None else f"&slot={slot}")
         return self._call("GET", f"/v1/blocks/{root}?{query}", None, headers, timeout_ms)
 
-    def header(self, root: str) -> Header:
-        """Gives the signed header of the latest retained block with this root."""
-        return cast(Header, self._ask(f"/v1/blocks/{root}/header"))
+    def header(self, root: str, *, slot: int | None = None) -> Header:
+        """Gives the latest signed header that the node has for this root, or that of a `slot`."""
+        query = "" if slot is None else f"?slot={slot}"
+        return cast(Header, self._ask(f"/v1/blocks/{root}/header{query}"))
 
     def slot_blocks(self, slot: int) -> SlotBlocks:
-        """Lists a slot's proposers and blocks."""
+        """Lists a slot's proposers, the blocks that the node has heard of, and who is unheard."""
         return cast(SlotBlocks, self._ask(f"/v1/slots/{slot}/blocks"))
 
     def certificate(

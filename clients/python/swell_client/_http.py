@@ -27,11 +27,14 @@ CLOSED = (ConnectionError, ssl.SSLEOFError, ssl.SSLSyscallError, ssl.SSLZeroRetu
 
 
 class Refused(Exception):
-    """The node said no. `error` is a word for programs, such as "invalid" or "out_of_turn"."""
+    """The node said no. `error` is a word for programs, such as "invalid" or "out_of_turn".
 
-    def __init__(self, status: int, error: str, message: str) -> None:
+    `reason` is the cause of "catching_up" and "not_ready", such as "no_quorum" or "behind".
+    """
+
+    def __init__(self, status: int, error: str, message: str, reason: str | None = None) -> None:
         super().__init__(status, error, message)
-        self.status, self.error, self.message = status, error, message
+        self.status, self.error, self.message, self.reason = status, error, message, reason
 
     def __str__(self) -> str:
         return self.message
@@ -77,7 +80,8 @@ def successful(response: HTTPResponse) -> HTTPResponse:
         return response
     try:
         problem = json.loads(response.read())
-        refusal = Refused(response.status, problem["error"], problem["message"])
+        words = problem["error"], problem["message"], problem.get("reason")
+        refusal = Refused(response.status, *words)
     except (ValueError, KeyError, TypeError):
         refusal = Refused(response.status, "unknown", f"{response.status} {response.reason}")
     raise refusal

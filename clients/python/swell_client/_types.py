@@ -91,11 +91,13 @@ class SlotBlock(TypedDict):
 
 
 class SlotBlocks(TypedDict):
-    """A slot's proposers, and those of their blocks that a node has heard of."""
+    """What one node knows of a slot. The proposers in `unheard` may have blocks at other nodes."""
 
     slot: int
     proposers: list[str]
+    knows_all_proposers: bool
     blocks: list[SlotBlock]
+    unheard: list[str]
 
 
 class Custody(TypedDict):
@@ -156,6 +158,7 @@ class Status(TypedDict):
     epoch: int
     validators: int
     ready: bool
+    not_ready: NotRequired[dict[str, str]]
     standby: bool
     safe_to_wipe: bool
     next_turn: int | None
@@ -198,3 +201,4 @@ class StreamEnd(TypedDict):
     root: NotRequired[str]
     block_bytes: NotRequired[int]
     reason: NotRequired[str]
+    message: NotRequired[str]

@@ -93,6 +93,10 @@ class Nodes(unittest.TestCase):
         self.assertEqual(self.typed("Header", reader.header(root)), certificate["header"])
         listed = self.typed("SlotBlocks", reader.slot_blocks(1))["blocks"]
         self.assertEqual([self.typed("SlotBlock", it)["root"] for it in listed], [root])
+        self.assertEqual(reader.header(root, slot=1), certificate["header"])
+        self.assert_refused("missing", lambda: reader.header(root, slot=0))
+        reader.set_proposer(3, self.keys[3])
+        self.assertEqual([reader.slot_blocks(it)["unheard"] for it in (1, 3)], [[], [self.keys[3]]])
         short = reader.certificate(root, WAIT_MS, two_thirds=True, slot=1, proposer=self.keys[2])
         self.assertEqual(self.typed("Verified", proposer.verify_certificate(short))["root"], root)
         self.assert_refused("bad_certificate", reader.verify_certificate, short[:-48] + bytes(48))

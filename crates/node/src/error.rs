@@ -154,6 +154,9 @@ pub enum Error {
     /// The disk should hold what was asked for, and was slow, or failed to take it or to give it back.
     #[error("the node has had this, but did not get it back in time; try again, or check its disk")]
     Unreadable,
+    /// The disk has not ended a read or a write for 10 s. What it was asked to write may still be written.
+    #[error("{}", Reason::DiskSlow)]
+    DiskStalled,
     /// The node has been shut down.
     #[error("the node has stopped; start it again")]
     Stopped,
@@ -166,6 +169,7 @@ impl Error {
             || matches!(
                 self,
                 Self::CatchingUp(_)
+                    | Self::DiskStalled
                     | Self::LeftSet
                     | Self::SharedGuard(GuardRefusal::Fault(GuardFault::Unreachable(_)))
                     | Self::OverLimit { .. }
@@ -183,6 +187,7 @@ impl From<Reason> for Error {
     fn from(reason: Reason) -> Self {
         match reason {
             Reason::Unreadable => Self::Unreadable,
+            Reason::DiskSlow => Self::DiskStalled,
             Reason::LeftSet => Self::LeftSet,
             reason => Self::CatchingUp(reason),
         }

@@ -10,7 +10,10 @@ use swell_node::{SlotBlock, SlotBlocks};
 use crate::client::{Client, Target, refusal};
 
 #[derive(clap::Args)]
-#[command(after_help = "Prints a line for each block: its root, its proposer and its length.")]
+#[command(
+    after_help = "Prints a line for each block that this node has heard of: its root, its proposer and its length. \
+    The other proposers are named on standard error. They may have blocks at other nodes."
+)]
 pub struct Args {
     /// The slot
     slot: u64,
@@ -34,6 +37,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
     for SlotBlock { root, proposer, block_bytes, equivocated, .. } in list.blocks {
         let mark = if equivocated { " equivocated" } else { "" };
         writeln!(out, "{root} {proposer} {block_bytes}{mark}")?;
+    }
+    list.unheard.iter().for_each(|proposer| note!("unheard: {proposer}"));
+    match (list.knows_all_proposers, list.proposers.is_empty()) {
+        (true, _) => {}
+        (false, true) => note!("this node knows no proposer of the slot"),
+        (false, false) => note!("the chain may name more proposers of the slot"),
     }
     Ok(ExitCode::SUCCESS)
 }

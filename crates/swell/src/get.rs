@@ -25,6 +25,9 @@ pub struct Args {
     /// Where to write it [default: standard output]
     #[arg(long, short, value_name = "FILE")]
     out: Option<PathBuf>,
+    /// The block's slot, or a later one. Without it, a block that is past retention is missing and not expired
+    #[arg(long)]
+    slot: Option<u64>,
     /// How long to wait for it
     #[arg(long, default_value_t = 12_000, value_name = "MS")]
     timeout_ms: u64,
@@ -39,19 +42,21 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let Args { root, timeout_ms, .. } = args;
     let client = Client::new(args.target, Duration::from_millis(timeout_ms))?;
     let part = if args.evidence { "/evidence" } else { "" };
-    let bytes =
-        match client.get_block(&format!("/v1/blocks/{root}{part}?timeout_ms={timeout_ms}"))? {
-            Ok(bytes) => bytes,
-            Err(problem) => {
-                let code = match problem.error.as_str() {
-                    "missing" | "expired" => MISSING,
-                    "invalid" => INVALID,
-                    _ => return Err(refusal(problem)),
-                };
-                note!("{}: {}", problem.error, problem.message);
-                return Ok(code.into());
-            }
-        };
+    let slot = args.slot.map(|slot| format!("&slot={slot}")).unwrap_or_default();
+    let bytes = match client
+        .get_block(&format!("/v1/blocks/{root}{part}?timeout_ms={timeout_ms}{slot}"))?
+    {
+        Ok(bytes) => bytes,
+        Err(problem) => {
+            let code = match problem.error.as_str() {
+                "missing" | "expired" => MISSING,
+                "invalid" => INVALID,
+                _ => return Err(refusal(problem)),
+            };
+            note!("{}: {}", problem.error, problem.message);
+            return Ok(code.into());
+        }
+    };
     let commitment = match args.evidence {
         true => Evidence::verify(bytes.clone()).ok().map(|evidence| evidence.commitment()),
         false => swell_codec::encode(bytes.clone()).ok().map(|encoded| encoded.commitment()),

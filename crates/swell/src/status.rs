@@ -60,27 +60,20 @@ fn await_ready(client: &Client, patience: Duration) -> Result<Status> {
         match client.status_within(patience.saturating_sub(start.elapsed())) {
             Ok(status) if status.swarm.ready => return Ok(status),
             _ if start.elapsed() < patience => std::thread::sleep(READY_POLL),
-            Ok(status) if status.swarm.standby => {
-                bail!("the validator stands by, since another node is running with its key")
-            }
-            Ok(status) if status.swarm.custody.draining => {
-                bail!("the validator is draining; run swell drain --cancel to end that")
-            }
-            Ok(status) if status.swarm.custody.refilling && status.swarm.custody.to_fetch > 0 => {
-                let blocks = status.swarm.custody.to_fetch;
-                bail!(
-                    "the validator is not ready, and has yet to fetch its custody of {blocks} blocks; wait longer"
-                )
-            }
-            Ok(_) => bail!("the validator is running but not ready; run swell doctor"),
+            Ok(status) => bail!("the validator is running but not ready: {}", cause(&status)),
             Err(error) => return Err(error),
         }
     }
 }
 
+/// Why a node is not ready. One of an earlier release does not say.
+pub fn cause(status: &Status) -> &str {
+    status.not_ready.as_ref().map_or("if this lasts, run swell doctor", |it| &it.message)
+}
+
 fn summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
     let Status { swarm, store, .. } = status;
-    let state = if swarm.ready { "ready" } else { "NOT READY; if this lasts, run swell doctor" };
+    let state = if swarm.ready { "ready".into() } else { format!("NOT READY; {}", cause(status)) };
     let is_follower = !swarm.upstreams.is_empty();
     writeln!(out, "{}  {}", if is_follower { "follower " } else { "validator" }, swarm.key)?;
     writeln!(out, "state      {state}")?;

@@ -93,15 +93,19 @@ pub fn run(args: Args) -> Result<ExitCode> {
         out.write_all(&slice)?;
         out.flush()?;
     }
-    let (code, words) = match serde_json::from_reader(answer).context(CUT_SHORT)? {
+    let end: serde_json::Value = serde_json::from_reader(answer).context(CUT_SHORT)?;
+    let (code, words) = match serde_json::from_value(end.clone()).context(CUT_SHORT)? {
         StreamEnd::Available { root, .. } => (0, root.to_string()),
         StreamEnd::Invalid { root } => (INVALID, format!("invalid: no block has the root {root}")),
         StreamEnd::Abandoned { reason } => (MISSING, format!("abandoned: {reason}")),
-        StreamEnd::Missing => {
-            (MISSING, "missing: the block has not arrived; ask again later".into())
-        }
+        StreamEnd::Missing => (
+            MISSING,
+            "missing: the block has not arrived at this node; ask again later, or ask another"
+                .into(),
+        ),
         StreamEnd::Timeout => {
-            bail!("nothing came for {timeout_ms} ms; check the slot, or wait longer")
+            let advice = end["message"].as_str().unwrap_or("check the slot, or wait longer");
+            bail!("nothing came for {timeout_ms} ms; {advice}")
         }
         StreamEnd::Expired => (MISSING, "expired: the slot is past retention".into()),
     };

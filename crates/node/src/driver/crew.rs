@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex, OnceLock, mpsc};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError, mpsc};
 use std::time::{Duration, Instant};
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -24,6 +24,8 @@ pub struct Crew {
     jobs: Arc<AtomicUsize>,
     max_jobs: usize,
     dropped_at: Arc<OnceLock<Instant>>,
+    /// When a thread last began a job, unless it has ended that.
+    began_at: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Drop for Crew {
@@ -39,16 +41,27 @@ impl Crew {
         let (waiting, jobs) = (Mutex::new(waiting), Arc::<AtomicUsize>::default());
         let dropped_at = Arc::<OnceLock<Instant>>::default();
         let (unfinished, ended_at) = (jobs.clone(), dropped_at.clone());
+        let began_at = Arc::<Mutex<_>>::default();
+        let noted_at = began_at.clone();
         pool(name, threads, nice)?.spawn_broadcast(move |_| {
             let next = || waiting.lock().ok()?.recv().ok();
+            let note = |at| *noted_at.lock().unwrap_or_else(PoisonError::into_inner) = at;
             while let Some(job) = next() {
                 if ended_at.get().is_none_or(|at| at.elapsed() < WIND_DOWN) {
+                    note(Some(Instant::now()));
                     job();
+                    note(None);
                 }
                 unfinished.fetch_sub(1, Ordering::Relaxed);
             }
         });
-        Ok(Self { queue, jobs, max_jobs, dropped_at })
+        Ok(Self { queue, jobs, max_jobs, dropped_at, began_at })
+    }
+
+    /// How long a crew of one thread has been at its present job.
+    pub fn busy_for(&self) -> Duration {
+        let began_at = *self.began_at.lock().unwrap_or_else(PoisonError::into_inner);
+        began_at.map_or(Duration::ZERO, |at| at.elapsed())
     }
 
     /// Queues a job, unless the queue is full.

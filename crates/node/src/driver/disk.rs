@@ -72,6 +72,11 @@ impl DiskThreads {
         &self.store
     }
 
+    /// How long the present write has lasted. It grows without end on a frozen disk, which reports no error.
+    pub fn write_time(&self) -> Duration {
+        self.writer.busy_for()
+    }
+
     /// A job that does `work`, and then has the network thread take the store's news.
     fn job<W>(&self, work: W) -> impl FnOnce() + Send + use<W>
     where

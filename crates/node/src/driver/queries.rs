@@ -19,6 +19,9 @@ const ATTENDANCE_PATIENCE: Duration = Duration::from_secs(3);
 /// While queries are pending, the protocol's knowledge of the driver's faults is no older than this.
 const FAULTS_GAP: Duration = Duration::from_millis(20);
 
+/// A node is not ready while its disk has been at one job for this long.
+pub const SLOW_DISK: Duration = Duration::from_secs(5);
+
 /// A client's end of a pending query.
 pub struct Ticket {
     pub id: QueryId,
@@ -119,7 +122,7 @@ impl Driver {
             lacked_slots: self.lacked_slots(),
             is_set_disputed: self.is_set_disputed(),
             has_file_fault: self.store().lasting_fault().is_some(),
-            is_disk_stalled: false,
+            is_disk_stalled: self.disk.write_time() >= SLOW_DISK,
         };
         let told = &mut self.clients.callers.faults;
         told.1 = self.now.real;

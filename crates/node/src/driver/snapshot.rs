@@ -3,6 +3,7 @@
 use swell_protocol::Reason;
 
 use super::Driver;
+use super::queries::SLOW_DISK;
 use crate::prints::Settings;
 use crate::status::{Cause, Counters, Counts, ItemsStatus, Status, StoreStatus, SwarmStatus};
 
@@ -31,7 +32,10 @@ impl Status {
             unobtainable_roots: swarm.unobtainable().into_iter().take(MAX_LISTED_ROOTS).collect(),
             signing: driver.guards.status(swarm),
             store: StoreStatus {
-                fault: fault.or_else(|| swarm.is_disk_slow().then(|| Reason::DiskSlow.to_string())),
+                fault: fault.or_else(|| {
+                    (swarm.is_disk_slow() || driver.disk.write_time() >= SLOW_DISK)
+                        .then(|| Reason::DiskSlow.to_string())
+                }),
                 saving_bytes: swarm.saving_bytes(),
                 custody_blocks: usage.custody_blocks,
                 custody_bytes: usage.custody_bytes,

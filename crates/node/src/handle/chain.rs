@@ -7,9 +7,10 @@ use bytes::Bytes;
 use swell_codec::Root;
 use swell_protocol::{ChainId, Epoch, PublicKey, PublishError, Slot, custody};
 use swell_store::{Kept, Store};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Node;
+use super::disk::DISK_PATIENCE;
 use super::jobs::{Permit, permit, run_blocking};
 use crate::driver::Driver;
 use crate::driver::sets::{self, Source};
@@ -31,7 +32,10 @@ impl Node {
     }
 
     pub(crate) async fn give_set(&self, set: ValidatorSet, source: Source) -> Result<(), Error> {
-        let permit = permit(&self.0.jobs.saving_epoch).await;
+        // An earlier call has the permit for the checks of its keys, its peers' word, and the disk.
+        let permit = timeout(3 * DISK_PATIENCE, permit(&self.0.jobs.saving_epoch));
+        let permit =
+            self.unless_disk_stalls(async { permit.await.map_err(|_| Error::DiskStalled) }).await?;
         let (slot, is_computed) = (set.first_slot, matches!(set.turns, Turns::Computed(_)));
         let places = move |driver: &mut Driver| {
             (driver.addresses.set(slot).is_some(), driver.has_only_file_of_set(slot))
@@ -152,13 +156,10 @@ impl Node {
         let read = |store: &Store| {
             unread.into_iter().map(|it| (it, sets::read(store.epochs(), it))).collect()
         };
-        self.unattended(async move |node| {
-            let found = node.on_disk(&permit(&node.0.jobs.reading).await, read).await?;
-            node.ask(move |driver| {
-                driver.on_sets_read(found);
-                driver.advance_slot(slot, set);
-            })
-            .await
+        let found = self.read_disk(&self.0.jobs.reading, read).await?;
+        self.ask(move |driver| {
+            driver.on_sets_read(found);
+            driver.advance_slot(slot, set);
         })
         .await
     }
@@ -180,10 +181,7 @@ impl Node {
             Kept::Unread(_) => Err(Error::Unreadable),
             _ => Err(Error::NoValidatorSet(slot)),
         };
-        self.unattended(async move |node| {
-            node.on_disk(&permit(&node.0.jobs.reading).await, read).await?
-        })
-        .await
+        self.read_disk(&self.0.jobs.reading, read).await?
     }
 
     /// Names a proposer of `slot`, in a set whose turns are [told](crate::Turns::Told). Where a slot has
@@ -211,6 +209,7 @@ impl Node {
     /// the set of its slot gives [`Error::CatchingUp`] likewise, until peers say that it is in it.
     /// So does one that has lost its peers for 5 s,
     /// unless it has two thirds of the stake, or another has just published the block. It keeps the block all the same.
+    /// A disk that has been at one write for 10 s gives [`Error::DiskStalled`], and may yet keep the block.
     ///
     /// [`Event::Wanted`]: crate::Event::Wanted
     pub async fn supply(&self, block: impl Into<Bytes>) -> Result<Root, Error> {
@@ -224,7 +223,10 @@ impl Node {
             return Err(Error::SlotTooLarge);
         }
         let block = block.into();
-        self.unattended(async move |node| node.take_supply(slot, block).await).await
+        self.unless_disk_stalls(
+            self.unattended(async move |node| node.take_supply(slot, block).await),
+        )
+        .await
     }
 
     async fn take_supply(&self, slot: Slot, block: Bytes) -> Result<Root, Error> {

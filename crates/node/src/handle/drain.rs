@@ -7,7 +7,8 @@ use swell_codec::Root;
 use swell_protocol::custody;
 use tokio::time::{Instant, sleep};
 
-use super::{Node, READ_PATIENCE, READY_POLL};
+use super::disk::DISK_PATIENCE;
+use super::{Node, READY_POLL};
 use crate::clock::MAX_TIMEOUT;
 use crate::driver::Driver;
 use crate::error::Error;
@@ -69,13 +70,17 @@ impl Node {
             driver.handle(custody::Input::Drain(is_draining));
             driver.failed_drain_marks
         };
-        let (failures, deadline) = (self.ask(begin).await?, Instant::now() + READ_PATIENCE);
+        let (failures, deadline) = (self.ask(begin).await?, Instant::now() + DISK_PATIENCE);
         let is_synced = move |driver: &mut Driver| {
             let states = [driver.store().is_draining(), driver.swarm().is_draining()];
             match states == [is_draining; 2] {
-                false if driver.failed_drain_marks > failures || Instant::now() > deadline => {
+                false if driver.failed_drain_marks > failures => {
                     Err(Error::NotSaved(driver.disk_fault()))
                 }
+                false if Instant::now() > deadline => Err(driver
+                    .store()
+                    .health()
+                    .map_or_else(Error::NotSaved, |()| Error::DiskStalled)),
                 is_synced => Ok(is_synced),
             }
         };

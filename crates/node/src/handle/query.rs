@@ -14,7 +14,7 @@ use crate::error::Error;
 use crate::shed::Shed;
 
 /// The network thread has this long after a query's deadline to reply. A get is promised to end within 0.5 s.
-pub(super) const GRACE: Duration = Duration::from_millis(300);
+pub(crate) const GRACE: Duration = Duration::from_millis(300);
 
 /// A query that the protocol has. Dropping it cancels the query.
 struct Pending<'a>(Option<Ticket>, &'a Mailer);

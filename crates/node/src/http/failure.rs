@@ -137,6 +137,7 @@ impl From<Error> for Failure {
             }
             Error::Busy => (StatusCode::TOO_MANY_REQUESTS, "busy"),
             Error::Unresponsive => (StatusCode::SERVICE_UNAVAILABLE, "unresponsive"),
+            Error::DiskStalled => return Self::unavailable("unreadable", Reason::DiskSlow),
             Error::Unreadable => (StatusCode::SERVICE_UNAVAILABLE, "unreadable"),
             Error::Stopped => (StatusCode::SERVICE_UNAVAILABLE, "stopped"),
         };

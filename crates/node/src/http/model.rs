@@ -107,7 +107,7 @@ pub struct ProvenChunk {
 pub struct Problem {
     /// A word for programs, such as `missing`, `expired`, `invalid` or `out_of_turn`.
     pub error: String,
-    /// With `catching_up` and `not_ready`: a word for the cause, such as `no_quorum`, `behind` or `reading_lists`.
+    /// With a 503 that has several causes: a word for the cause, such as `no_quorum`, `behind` or `reading_lists`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,
     /// What went wrong and what to do, for people.

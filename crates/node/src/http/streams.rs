@@ -11,7 +11,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use swell_protocol::{ProposerError, PublicKey, PublishError};
 use tokio::sync::OwnedSemaphorePermit;
 use utoipa::IntoParams;
@@ -24,8 +24,9 @@ use super::model::{Problem, Published};
 use super::routes::{Client, InPath, InQuery, Reply, Wait, published};
 use crate::driver::Driver;
 use crate::error::Error;
-use crate::handle::{Node, StreamEnd, StreamPart, StreamReader};
+use crate::handle::{GRACE, Node, StreamEnd, StreamPart, StreamReader};
 use crate::shed::Shed;
+use crate::status::Cause;
 
 /// The most readers with one token. Each asks the network thread whenever a slice comes.
 pub const MAX_READERS: usize = 256;
@@ -43,7 +44,7 @@ pub struct Reading {
     /// The key of the block's proposer. It may be left out if the slot has only one.
     #[param(value_type = Option<String>)]
     proposer: Option<PublicKey>,
-    /// How long to wait for each slice, and for the end. After that the verdict is `timeout`. The default is 60,000.
+    /// How long to wait for each slice, and for the end. After that the verdict is `timeout`, with a `reason` if the node has not caught up. The default is 60,000.
     timeout_ms: Option<u64>,
 }
 
@@ -143,7 +144,7 @@ pub async fn read_stream(
         let part = tokio::time::timeout(timeout, answer.next()).await.unwrap_or(late);
         let (length, bytes, open) = match part.map_err(io::Error::other)? {
             StreamPart::Slice(slice) => (slice.len() as u32, slice, Some(answer)),
-            StreamPart::End(end) => (0, (serde_json::to_string(&end)? + "\n").into(), None),
+            StreamPart::End(end) => (0, answer.last_line(end).await?.into(), None),
         };
         let frame = [Bytes::copy_from_slice(&length.to_be_bytes()), bytes];
         Ok::<_, io::Error>(Some((stream::iter(frame.map(Ok::<_, io::Error>)), open)))
@@ -167,6 +168,27 @@ struct Answer {
 }
 
 impl Answer {
+    /// How the stream has ended. A timeout says why this node may not have heard of the block, if it knows a reason.
+    async fn last_line(&self, end: StreamEnd) -> io::Result<String> {
+        #[derive(Serialize)]
+        struct Line {
+            #[serde(flatten)]
+            end: StreamEnd,
+            #[serde(flatten)]
+            cause: Option<Cause>,
+        }
+        let doubt = match end {
+            StreamEnd::Timeout => {
+                tokio::time::timeout(GRACE, self.node.ask(|it| it.swarm().doubt(it.now.time)))
+                    .await
+                    .ok()
+            }
+            _ => None,
+        };
+        let cause = doubt.and_then(Result::ok).flatten().map(Cause::from);
+        Ok(serde_json::to_string(&Line { end, cause })? + "\n")
+    }
+
     /// The next part, once there is memory for it. The status has gone, so it is too late to refuse.
     async fn next(&mut self) -> Result<StreamPart, Error> {
         let has_begun = self.reader.is_some();

@@ -39,7 +39,13 @@ impl Gathering {
             Ok(None) => Reply::Missing,
             Ok(Some(header)) => match self.stored(known, header) {
                 Ok(Some(stored)) => Reply::Certificate(stored),
-                Ok(None) if was_sought && now >= term.deadline => Reply::NotCertified,
+                Ok(None) if was_sought && now >= term.deadline => match known.cause_of_doubt() {
+                    // No validator has been asked.
+                    cause @ (Reason::NoUpstream | Reason::LeftSet | Reason::Signing(_)) => {
+                        Reply::Retry(cause)
+                    }
+                    _ => Reply::NotCertified,
+                },
                 Ok(None) => {
                     self.sought = Some(header.id());
                     let wish = live::Input::WantCertificate(Box::new(header), self.threshold);

@@ -1,0 +1,67 @@
+//! The handle's use of the disk. A frozen disk reports no error, and a job that has begun cannot be cancelled. So
+//! the calls that wait for the disk give up by themselves, and leave their jobs to end when it thaws.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use swell_store::Store;
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+
+use super::Node;
+use super::jobs::{Permit, permit, run_blocking};
+use crate::error::Error;
+use crate::shed::Shed;
+
+/// A disk that takes longer than this over one job has stopped working.
+pub(super) const DISK_PATIENCE: Duration = Duration::from_secs(10);
+
+impl Node {
+    /// Runs `work` on a blocking thread, which keeps the permit until it is over.
+    pub(super) async fn on_disk<T: Send + 'static>(
+        &self,
+        permit: &Permit,
+        work: impl FnOnce(&Store) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let store = self.0.store.clone();
+        let job = run_blocking(permit, move || Some(work(&*store.upgrade()?)));
+        timeout(DISK_PATIENCE, job).await.map_err(|_| self.stalled())??.ok_or(Error::Stopped)
+    }
+
+    /// Waits for a permit of this kind, and then for a read. Together they have [`DISK_PATIENCE`].
+    pub(super) async fn read_disk<T: Send + 'static>(
+        &self,
+        kind: &Arc<Semaphore>,
+        read: impl FnOnce(&Store) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let kind = kind.clone();
+        let reading =
+            self.unattended(async move |node| node.on_disk(&permit(&kind).await, read).await);
+        timeout(DISK_PATIENCE, reading).await.map_err(|_| self.stalled())?
+    }
+
+    /// Waits for a call that needs the node's own writes, however long it queues, while the disk makes progress.
+    pub(super) async fn unless_disk_stalls<T>(
+        &self,
+        call: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let stall = async {
+            loop {
+                match DISK_PATIENCE.checked_sub(self.ask(|driver| driver.disk.write_time()).await?)
+                {
+                    Some(left) => sleep(left).await,
+                    None => return Err(self.stalled()),
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = call => outcome,
+            outcome = stall => outcome,
+        }
+    }
+
+    fn stalled(&self) -> Error {
+        self.shed(Shed::Unreadable, Error::DiskStalled)
+    }
+}
