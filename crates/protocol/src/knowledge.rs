@@ -107,8 +107,12 @@ impl<'a> Knowledge<'a> {
         first([
             (keeper.is_disk_failing(self.now), Reason::DiskFailing),
             (self.faults.has_file_fault, Reason::FileFault),
-            (keeper.is_disk_slow(self.now) || self.faults.is_disk_stalled, Reason::DiskSlow),
+            (self.is_disk_slow(), Reason::DiskSlow),
         ])
+    }
+
+    pub fn is_disk_slow(&self) -> bool {
+        self.custody.keeper().is_disk_slow(self.now) || self.faults.is_disk_stalled
     }
 
     /// Why this node does not hear the network.

@@ -3,7 +3,6 @@
 use swell_protocol::Reason;
 
 use super::Driver;
-use super::queries::SLOW_DISK;
 use crate::prints::Settings;
 use crate::status::{Cause, Counters, Counts, ItemsStatus, Status, StoreStatus, SwarmStatus};
 
@@ -33,8 +32,7 @@ impl Status {
             signing: driver.guards.status(swarm),
             store: StoreStatus {
                 fault: fault.or_else(|| {
-                    (swarm.is_disk_slow() || driver.disk.write_time() >= SLOW_DISK)
-                        .then(|| Reason::DiskSlow.to_string())
+                    swarm.is_disk_slow(driver.now.time).then(|| Reason::DiskSlow.to_string())
                 }),
                 saving_bytes: swarm.saving_bytes(),
                 custody_blocks: usage.custody_blocks,

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use crate::common::{Cluster, PATIENCE, advance, block, eventually, key, ready};
-use swell_node::{Builder, Error, Node, Outcome, PublishError, Root, Upstream};
+use swell_node::{Builder, Error, Node, Outcome, PublishError, Reason, Root, Upstream};
 
 const MOMENT: Duration = Duration::from_millis(100);
 const NOTHING: Root = Root::from_bytes([7; 32]);
 
-async fn says_ask_again(node: &Node) -> bool {
-    node.get(NOTHING, MOMENT).await.is_err_and(|error| error.to_string().contains("caught up"))
+async fn says_ask_again(node: &Node, reason: Reason) -> bool {
+    matches!(node.get(NOTHING, MOMENT).await, Err(Error::CatchingUp(it)) if it == reason)
 }
 
 async fn says_missing(node: &Node) -> bool {
@@ -21,8 +21,8 @@ async fn a_node_calls_nothing_missing_until_it_has_heard_from_its_peers() {
     let cluster = Cluster::new(4);
     let first = cluster.builder(0).start().unwrap();
     assert!(first.get(NOTHING, MOMENT).await.is_err_and(|error| error.is_transient()));
-    eventually(async || says_ask_again(&first).await).await;
-    assert!(matches!(first.header(NOTHING).await, Err(Error::CatchingUp(_))));
+    eventually(async || says_ask_again(&first, Reason::NoQuorum).await).await;
+    assert!(matches!(first.header(NOTHING).await, Err(Error::CatchingUp(Reason::NoQuorum))));
     let _others = [1, 2, 3].map(|index| cluster.builder(index).start().unwrap());
     eventually(async || says_missing(&first).await).await;
     eventually(async || matches!(first.header(NOTHING).await, Ok(None))).await;
@@ -39,7 +39,7 @@ async fn nor_does_a_validator_or_a_follower_that_is_behind_even_if_another_is_to
     ready(&nodes).await;
     advance(&nodes[..2], 500).await;
     for node in &nodes[2..] {
-        eventually(async || says_ask_again(node).await).await;
+        eventually(async || says_ask_again(node, Reason::Behind).await).await;
         assert!(!node.status().await.unwrap().swarm.ready);
     }
     advance(&nodes[2..], 500).await;

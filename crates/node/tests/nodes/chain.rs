@@ -89,7 +89,9 @@ async fn expires_and_is_supplied(step: u64) {
     for node in &nodes {
         eventually(async || node.custody(root).unwrap().is_empty()).await;
     }
-    eventually(async || matches!(nodes[1].get(root, soon).await, Ok(Outcome::Expired))).await;
+    eventually(async || matches!(nodes[1].get_of_slot(root, 0, soon).await, Ok(Outcome::Expired)))
+        .await;
+    assert_eq!(nodes[1].get(root, soon).await.unwrap(), Outcome::Missing);
 
     // This one has been away since before the block, and is still at slot 0.
     let late = start(3);
@@ -948,7 +950,9 @@ async fn a_block_that_was_deleted_is_still_expired_after_a_restart() {
     advance(&nodes, 200).await;
     ready(&nodes).await;
     let soon = Duration::from_millis(50);
-    eventually(async || matches!(nodes[0].get(root, soon).await, Ok(Outcome::Expired))).await;
+    eventually(async || matches!(nodes[0].get_of_slot(root, 1, soon).await, Ok(Outcome::Expired)))
+        .await;
+    assert_eq!(nodes[0].get(root, soon).await.unwrap(), Outcome::Missing);
 }
 
 #[tokio::test]

@@ -601,14 +601,16 @@ async fn calls_that_are_kept_and_not_polled_leave_the_network_thread_to_others()
 #[tokio::test]
 async fn gets_that_are_kept_and_not_polled_give_up_their_places() {
     let Holder { node, .. } = &holder().await;
-    let mut kept = Vec::new();
-    for number in 0..3100 {
-        kept.push(Box::pin(tokio::task::unconstrained(node.get(absent(number), Duration::MAX))));
+    let (mut kept, bytes) = (Vec::new(), block(2, 20_000));
+    let first = swell_codec::encode(bytes.clone()).unwrap().commitment().root();
+    for root in std::iter::once(first).chain((1..3100).map(absent)) {
+        kept.push(Box::pin(tokio::task::unconstrained(node.get(root, Duration::MAX))));
         kept.last_mut().unwrap().now_or_never();
         node.explain_slot(0).await.unwrap();
     }
     eventually(async || node.get(absent(5000), Duration::ZERO).await.is_ok()).await;
-    assert!(kept.swap_remove(0).await.unwrap_err().is_transient());
+    node.supply(bytes.clone()).await.unwrap();
+    assert!(kept.swap_remove(0).await.unwrap() == Outcome::Available(bytes));
 }
 
 #[tokio::test]

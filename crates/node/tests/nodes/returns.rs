@@ -316,7 +316,7 @@ async fn a_wiped_node_reads_the_set_of_a_block_that_a_longer_retention_still_owe
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_root_that_was_deleted_over_32_768_blocks_ago_is_expired() {
+async fn a_root_that_was_deleted_over_32_768_blocks_ago_is_expired_to_a_get_that_names_its_slot() {
     let cluster = Cluster::new(2);
     let start = |index| {
         let builder = cluster.builder(index).slot_duration(Duration::from_millis(50));
@@ -341,13 +341,18 @@ async fn a_root_that_was_deleted_over_32_768_blocks_ago_is_expired() {
     nodes[0] = start(0);
     advance(&nodes, slot).await;
     ready(&nodes).await;
-    for (serial, outcome) in [(1, Outcome::Expired), (2, Outcome::Expired), (0, Outcome::Missing)] {
-        let (root, mut said) = (Root::from_bytes(deleted(serial)), None);
+    for (serial, named) in [1, 2, 0].into_iter().flat_map(|it| [(it, Some(0)), (it, None)]) {
+        let (root, timeout, mut said) =
+            (Root::from_bytes(deleted(serial)), Duration::from_millis(300), None);
         eventually(async || {
-            said = nodes[0].get(root, Duration::from_millis(300)).await.ok();
+            said = match named {
+                Some(slot) => nodes[0].get_of_slot(root, slot, timeout).await.ok(),
+                None => nodes[0].get(root, timeout).await.ok(),
+            };
             said.is_some()
         })
         .await;
+        let outcome = if named.is_some() { Outcome::Expired } else { Outcome::Missing };
         assert_eq!(said, Some(outcome), "root {serial}");
     }
 }

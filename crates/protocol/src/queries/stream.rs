@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use swell_types::{BlobHeader, PublicKey, Slot, Time};
+use swell_types::{BlobHeader, PublicKey, Reason, Slot, Time};
 
 use super::block::Get;
 use super::{Cx, Step, Subject, Term};
@@ -96,19 +96,20 @@ impl Reading {
         if is_live && now < term.deadline {
             return Step::Wait(term.next_look(now));
         }
-        match known.may_lack_header(Some(slot), term.asked_at) {
-            Err(_) if now < term.deadline => Step::AwaitLists(term.next_look(now)),
-            Err(reason) => Step::Reply(Reply::Retry(reason)),
-            Ok(()) if known.is_slot_expired(slot) => Step::Reply(Reply::Expired),
-            Ok(()) => {
-                let since = if let Phase::Over(since) = self.phase { since } else { now };
-                self.phase = Phase::Over(since);
-                // Slices show that a block was being built, and a fast chain can leave its slot before its header comes.
-                match has_slices && now < term.deadline.min(since + PATIENCE) {
-                    true => Step::Wait(term.next_look(now)),
-                    false => Step::Reply(Reply::Missing),
-                }
-            }
+        // Slices, or a header that cannot be judged, show that there may be a block. A fast chain can leave its slot
+        // before the header comes, or before it names the proposer.
+        let may_be_late = match known.may_lack_header(Some(slot), term.asked_at) {
+            Err(Reason::UnjudgedHeader) => true,
+            Err(_) if now < term.deadline => return Step::AwaitLists(term.next_look(now)),
+            Err(reason) => return Step::Reply(Reply::Retry(reason)),
+            Ok(()) if known.is_slot_expired(slot) => return Step::Reply(Reply::Expired),
+            Ok(()) => has_slices,
+        };
+        let since = if let Phase::Over(since) = self.phase { since } else { now };
+        self.phase = Phase::Over(since);
+        match may_be_late && now < term.deadline.min(since + PATIENCE) {
+            true => Step::AwaitLists(term.next_look(now)),
+            false => Step::Reply(Reply::Missing),
         }
     }
 }
