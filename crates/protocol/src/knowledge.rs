@@ -203,7 +203,10 @@ impl<'a> Knowledge<'a> {
         if absence != Absence::Held {
             self.has_retained_sets()?;
         }
-        let is_deaf = self.signer.is_standby(self.now) || self.custody.keeper().is_paused(self.now);
+        // No block could have come to these. A validator that is cut off still gets those of its own side.
+        let is_deaf = self.signer.is_standby(self.now)
+            || self.custody.keeper().is_paused(self.now)
+            || (self.is_follower && !self.live.has_sources());
         match absence {
             Absence::Held => Err(Reason::Unreadable),
             Absence::CatchingUp => Err(self.cause_of_doubt()),

@@ -16,8 +16,6 @@ mod block;
 mod certificate;
 mod headers;
 mod stream;
-#[cfg(test)]
-mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;

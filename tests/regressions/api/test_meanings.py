@@ -27,7 +27,7 @@ def test_a_list_names_the_proposer_until_its_header_comes(network):
 
 
 def test_a_list_says_that_no_proposer_is_known(network):
-    net = network(4, "--told-proposers").start()
+    net = network(4, "--told-slots", "--told-proposers").start()
     net.advance(1)
     listed = net[0].wait_ready().slot_blocks(1)
     assert (listed["proposers"], listed["knows_all_proposers"]) == ([], False)
