@@ -304,7 +304,7 @@ fn check_entry<'a>(
 
 /// A node that runs should be ready, and one that does not should find its ports free.
 fn check_node(findings: &mut Findings, config: &ConfigFile, status: Option<&Status>) {
-    if let Some(Status { swarm, narrow_paths, .. }) = status {
+    if let Some(Status { swarm, narrow_paths, not_ready, .. }) = status {
         let links = swarm.peers.len() + swarm.upstreams.iter().flat_map(|it| it.rtt_ms).count();
         if swarm.ready {
             findings.ok("node", format!("running and ready, with {links} links"));
@@ -313,12 +313,11 @@ fn check_node(findings: &mut Findings, config: &ConfigFile, status: Option<&Stat
             let fix = "leave it as a hot spare; or else stop one of them";
             findings.fail("node", found, fix);
         } else {
-            let fix = if swarm.peer_rosters.outvoted || swarm.peer_rosters.outvoted_on_settings {
-                "see its roster, above"
-            } else if swarm.custody.refilling && swarm.custody.to_fetch > 0 {
-                "it is fetching its custody; wait, and empty no other node's disk meanwhile"
-            } else {
-                "if it has just started, wait; if not, see the peers below, and its log"
+            let fix = match swarm.peer_rosters.outvoted || swarm.peer_rosters.outvoted_on_settings {
+                true => "see its roster, above",
+                false => {
+                    not_ready.as_ref().map_or("see the peers below, and its log", |it| &it.message)
+                }
             };
             findings.fail("node", format!("running but not ready, with {links} links"), fix);
         }

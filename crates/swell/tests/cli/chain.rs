@@ -141,7 +141,9 @@ fn a_block_past_retention_is_called_expired_and_is_fetched_once_a_chain_supplies
             custody.is_ok_and(|body| String::from_utf8_lossy(&body).contains(r#""chunks":[]"#))
         });
     }
-    eventually("a node that had it says so", || is_expired(1, ""));
+    eventually("a node that had it says so", || is_expired(1, &format!("&slot={ROUNDS}")));
+    let unnamed = chain.call(1, &format!("blocks/{root}?timeout_ms=50"), None);
+    assert_eq!(unnamed.unwrap_err(), "404 missing");
     // This one has never run, and its chain is still at the start, so it is not ready.
     let _late = Running::spawn(&mut chain.0.command("run @2"));
     eventually("it answers", || chain.0.output("status @2").status.success());
