@@ -77,6 +77,8 @@ pub(crate) struct Publish {
     pub traffic_before: HashMap<usize, (u64, u64)>,
     /// The proposer's own counts: for this root, and for everything else.
     pub counters: Option<(u64, u64)>,
+    /// The part of its count for this root that belongs to no root.
+    pub upkeep_bytes: u64,
 }
 
 /// Where a root came from.
@@ -222,6 +224,7 @@ impl<'a> Facts<'a> {
                 self.publishes[block].traffic_before.extend(before.map(|before| (node, before)));
                 self.publishes[block].traffic.insert(node, (egress_bytes, ingress_bytes));
             }
+            Event::ProposerUpkeep { block, bytes } => self.publishes[block].upkeep_bytes = bytes,
             Event::ProposerBytes { block, root_bytes, other_bytes } => {
                 self.publishes[block].counters = Some((root_bytes, other_bytes));
             }

@@ -1,5 +1,6 @@
 //! What a proposer sent for its block, when its link may have carried other roots too.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::Facts;
@@ -30,7 +31,23 @@ impl Facts<'_> {
         self.plan.blocks[block].size_bytes as u64 + self.publishes[block].unused_bytes
     }
 
-    /// The wire bytes that a block cost its proposer.
+    /// The wire bytes that are a block's own at its proposer, if they can be told from other blocks'. The bound charges
+    /// each block with all the upkeep of its window. This shares the upkeep among the proposer's overlapping windows.
+    pub fn own_upload(&self, block: usize) -> Option<f64> {
+        let (sent, attribution) = self.proposer_upload(block)?;
+        let (publish, proposer) = (&self.publishes[block], self.plan.blocks[block].proposer);
+        let overlap_s = |other: &Range<f64>| {
+            (other.end.min(publish.window.end) - other.start.max(publish.window.start)).max(0.0)
+        };
+        let all = self.plan.blocks.iter().zip(&self.publishes);
+        let own = all.filter(|(it, other)| it.proposer == proposer && other.counters.is_some());
+        let windows =
+            own.map(|(_, it)| overlap_s(&it.window)).sum::<f64>() / overlap_s(&publish.window);
+        let others_part = publish.upkeep_bytes as f64 * (1.0 - 1.0 / windows.max(1.0));
+        (attribution == Attribution::Sound).then_some(sent as f64 - others_part)
+    }
+
+    /// The wire bytes that count against a block's bound at its proposer.
     pub fn proposer_upload(&self, block: usize) -> Option<(u64, Attribution)> {
         let publish = &self.publishes[block];
         let &(egress, _) = publish.traffic.get(&self.plan.blocks[block].proposer)?;

@@ -198,6 +198,8 @@ pub enum Event {
     /// The proposer's own count of its egress in that window, split into pieces of other roots
     /// and other slots' items, and all the rest. Control and handshakes belong to no root, and count against this one.
     ProposerBytes { block: usize, root_bytes: u64, other_bytes: u64 },
+    /// The part of those `root_bytes` that belongs to no root. Each of the proposer's overlapping windows counts it.
+    ProposerUpkeep { block: usize, bytes: u64 },
     /// Since its last such record, probes at the node's peers verified `checked` chunks that it
     /// sent, of which `bad` failed their proofs.
     Probe { checked: u64, bad: u64 },

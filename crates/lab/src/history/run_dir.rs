@@ -161,6 +161,7 @@ impl Record {
             | PubDone { block, .. }
             | PubRefused { block }
             | Traffic { block, .. }
+            | ProposerUpkeep { block, .. }
             | ProposerBytes { block, .. } => {
                 block < run.plan.blocks.len() && self.node < run.plan.validators.len()
             }

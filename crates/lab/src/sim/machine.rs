@@ -290,8 +290,9 @@ impl Machine {
         if let Some(swarm) = self.process.as_ref().map(|it| it.engine.swarm()) {
             let status = swarm.status();
             // With several proposers, a status lists only the last few slots.
-            let first_listed = status.blocks.iter().find_map(|block| block.slot).unwrap_or(0);
             let members = swarm.live().members();
+            let first_listed =
+                status.blocks.iter().find_map(|it| it.slot).unwrap_or(members.slot());
             let first = members
                 .first_slot_within(2 * Duration::from_secs_f64(crate::history::TRAFFIC_WINDOW_S));
             let older = (first..=first_listed)

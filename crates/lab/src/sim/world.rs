@@ -547,6 +547,7 @@ impl World {
             let upkeep = rootless(&machine.totals()) - rootless(&before[proposer].totals);
             let root_bytes = claimed.max(seen.piece_bytes + seen.message_bytes) + upkeep;
             let other_bytes = all_bytes.saturating_sub(root_bytes);
+            machine.client.record(now, Event::ProposerUpkeep { block, bytes: upkeep });
             machine.client.record(now, Event::ProposerBytes { block, root_bytes, other_bytes });
         }
     }

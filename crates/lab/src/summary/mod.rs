@@ -200,7 +200,7 @@ pub struct BlockSummary {
     pub dispersed_s: Option<f64>,
     /// When two thirds of all stake held it.
     pub two_thirds_stake_s: Option<f64>,
-    /// What its proposer sent, as a multiple of it.
+    /// What its proposer sent for it, as a multiple of it. It is absent if that cannot be told from other traffic.
     pub proposer_upload: Option<f64>,
     /// The share of its uplink that the busiest receiver used for the block.
     pub uplink_use_max: Option<f64>,
@@ -407,7 +407,7 @@ fn block_summary(facts: &Facts, index: usize) -> BlockSummary {
     let honest = facts.is_honest_block(index);
     let latencies: Sorted = delivery.pairs.iter().map(|pair| pair.latency_s).collect();
     let uses: Sorted = delivery.pairs.iter().filter_map(|p| use_of(facts, index, p)).collect();
-    let egress = facts.proposer_upload(index).filter(|_| honest);
+    let egress = facts.own_upload(index).filter(|_| honest);
     let excuse = delivery.excuse.or((!honest).then_some("its proposer lied"));
     BlockSummary {
         slot: block.slot - facts.plan.first_slot,
@@ -419,8 +419,7 @@ fn block_summary(facts: &Facts, index: usize) -> BlockSummary {
         floor_s: timed.then(|| delivery.floor_s()),
         dispersed_s: publish.dispersed_s.map(|t_s| t_s - publish.start_s),
         two_thirds_stake_s: timed.then(|| two_thirds_stake_s(facts, index)),
-        proposer_upload: egress
-            .and_then(|(sent, _)| ratio(sent as f64, facts.offered_bytes(index) as f64)),
+        proposer_upload: egress.and_then(|sent| ratio(sent, facts.offered_bytes(index) as f64)),
         uplink_use_max: uses.percentile(100),
         uplink_use_median: uses.percentile(50),
     }

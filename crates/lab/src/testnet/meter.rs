@@ -105,11 +105,12 @@ impl Harness {
         if let Some(node) =
             self.node(planned.proposer).filter(|node| node.condition.borrow().is_up())
             && let Ok(status) = node.api.status().await
-            && let Some(by_now) = own_bytes(&status.swarm, planned.slot, root)
+            && let Some(own_bytes) = (self.board.reading(block).and_then(|it| it.own_bytes))
+                .or_else(|| own_bytes(&status.swarm, planned.slot, root))
         {
-            let own_bytes = self.board.reading(block).and_then(|it| it.own_bytes).unwrap_or(by_now);
-            let root_bytes =
-                own_bytes + closed.rootless_bytes.saturating_sub(opened.rootless_bytes);
+            let bytes = closed.rootless_bytes.saturating_sub(opened.rootless_bytes);
+            self.record(node.index, Event::ProposerUpkeep { block, bytes });
+            let root_bytes = own_bytes + bytes;
             let other_bytes = counted.saturating_sub(root_bytes);
             self.record(node.index, Event::ProposerBytes { block, root_bytes, other_bytes });
         }

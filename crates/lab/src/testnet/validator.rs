@@ -242,7 +242,9 @@ struct Metered {
 impl Metered {
     fn close_windows(&mut self) {
         while let Some(ended) = self.windows.pop_if(|window| window.end <= self.clock.now()) {
-            let status = self.engine.swarm().status();
+            let mut status = self.engine.swarm().status();
+            // With several proposers, a status lists only the last few slots.
+            status.blocks.extend(self.engine.swarm().slot_blocks(ended.slot));
             let own_bytes = ended.root.and_then(|root| own_bytes(&status, ended.slot, root));
             let reading = Reading { own_bytes, ..read_meters(&self.board, self.index) };
             self.board.set_reading(ended.block, reading);

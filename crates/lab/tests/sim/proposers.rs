@@ -36,6 +36,18 @@ fn every_proposers_block_arrives_and_is_certified() {
 }
 
 #[test]
+fn each_of_many_tiny_blocks_is_charged_only_its_own_upload() {
+    let blocks = "count = 20\nsize_mb = 0.002\nproposers_per_slot = 6";
+    let outcome =
+        run(plan(6, &format!("[blocks]\n{blocks}\n[node]\nslot_s = 0.05"))).holds(&["P4"]);
+    assert_eq!(outcome.verdicts.get("P4").unwrap().unjudged, 0);
+    let uploads =
+        Vec::from_iter(outcome.summary.per_block.iter().map(|it| it.proposer_upload.unwrap()));
+    // Each of the five others needs one copy, a header and a request for its receipt.
+    assert!(uploads.iter().all(|times| (1.0..10.0).contains(times)), "{uploads:?}");
+}
+
+#[test]
 fn proposers_that_publish_the_same_bytes_each_get_their_own_certificate() {
     for outcome in both_ways(10, 4, "content = 'zeros'", "") {
         outcome.holds(&["P2a", "P2e"]).delivers_everything();
