@@ -18,7 +18,11 @@ libfuzzer_sys::fuzz_target!(|datagram: &[u8]| {
     }
     next.encode(&mut bytes);
     if begins_run && decoder.try_push(&bytes) {
-        assert!(decoder.finish().unwrap().into_packets().eq([packet.clone(), next]));
+        let mut packets = Vec::from_iter(decoder.finish().unwrap().hash().into_packets());
+        for piece in packets.iter_mut().flat_map(|it| &mut it.piece) {
+            assert_eq!(piece.hashed.take().unwrap().bytes(), &piece.bytes);
+        }
+        assert_eq!(packets, [packet.clone(), next]);
     }
     let mut again = Vec::new();
     packet.encode(&mut again);

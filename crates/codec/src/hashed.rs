@@ -40,6 +40,11 @@ impl Hashed {
         Self { digest: Digest::Leaf(hash::leaf(&bytes)), bytes }
     }
 
+    /// The bytes that were hashed.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
     /// True if the bytes were hashed as a chunk, and have this leaf.
     pub(crate) fn has_leaf(&self, leaf: &Hash) -> bool {
         matches!(&self.digest, Digest::Leaf(own) if own == leaf)

@@ -352,7 +352,7 @@ impl World {
     /// Puts a piece in a packet for a peer.
     pub fn carry(&mut self, peer: PeerId, piece: Piece) -> Packet {
         let intake = self.peers.capacity.intake(self.cx.now, peer);
-        self.peers.links.carry(&self.cx, peer, piece, || intake)
+        self.peers.links.carry(&self.cx, peer, piece, || intake).expect("the peer is connected")
     }
 
     /// The peer acknowledges this packet and all before it.

@@ -141,19 +141,6 @@ pub enum Input {
 }
 
 impl Input {
-    /// Joins the `next` input to this one, if the two make a [`Run`]. Otherwise it gives that input back.
-    pub fn coalesce(&mut self, mut next: Self) -> Option<Self> {
-        let Self::Packet(peer, packet) = &mut next else { return Some(next) };
-        let is_joined = match self {
-            Self::Run(from, run) if from == peer => run.try_push(packet),
-            Self::Packet(from, first) if from == peer => {
-                Run::of(first, packet).map(|run| *self = Self::Run(*peer, run)).is_some()
-            }
-            _ => false,
-        };
-        (!is_joined).then_some(next)
-    }
-
     /// The connection that this input came from, or whose state it gives.
     pub(crate) fn connection(&self) -> Option<PeerId> {
         match *self {

@@ -27,10 +27,13 @@
 //!
 //! [`explain`] only watches the parts, and keeps a record of each block for the operator.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods, reason = "a test's own figures may panic"))]
+
 mod ahead;
 mod capacity;
 mod catalog;
 mod certificates;
+mod coalescing;
 mod cx;
 mod dispersal;
 mod egress;
@@ -59,6 +62,7 @@ mod tuning;
 mod watchers;
 
 pub use crate::capacity::FAST_LINK;
+pub use coalescing::Coalescing;
 pub use io::{Cut, Input, Output};
 pub use router::Live;
 // The parts name the shared types as `crate::Header` and so on.

@@ -9,7 +9,7 @@ use crate::explain::Origin;
 use crate::links::Links;
 use crate::membership::Membership;
 use crate::scores::Scores;
-use crate::{BlockId, Dropped, Epoch, PeerId, Time, overlay};
+use crate::{BlockId, Dropped, Epoch, PeerId, Time, overlay, scaled};
 
 /// A packet goes twice if its loss would otherwise cost this long on average.
 const WORTH_REPEATING: Duration = Duration::from_micros(700);
@@ -29,7 +29,7 @@ impl Peers {
     pub fn is_worth_repeating(&self, peer: PeerId) -> bool {
         let loss = self.capacity.usual_loss();
         loss > NOTABLE_LOSS
-            && self.links.rtt(peer).is_some_and(|rtt| rtt.mul_f64(loss) > WORTH_REPEATING)
+            && self.links.rtt(peer).is_some_and(|rtt| scaled(rtt, loss) > WORTH_REPEATING)
     }
 
     pub fn for_overlay(&self) -> overlay::View<'_> {

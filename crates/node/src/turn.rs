@@ -60,7 +60,7 @@ pub fn exchange(host: &mut impl Host) -> bool {
     loop {
         while let Some(input) = host.poll_input() {
             batch += match &input {
-                Input::Live(live::Input::Run(_, run)) => run.pieces().len(),
+                Input::Live(live::Input::Run(_, run)) => run.chunks().len(),
                 _ => 1,
             };
             handle(host, input);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::Time;
+use crate::{Time, scaled};
 
 /// A token bucket that may go into debt. It is kept as the time at which it is next out of debt.
 #[derive(Clone, Debug)]
@@ -17,20 +17,18 @@ pub struct Bucket {
 impl Bucket {
     /// A full bucket.
     pub fn new(rate: f64, depth: Duration) -> Self {
-        assert!(rate > 0.0, "a bucket that never fills");
-        Self { rate, depth, free_at: Time::ZERO }
+        Self { rate: usable(rate), depth, free_at: Time::ZERO }
     }
 
     /// Applies to what is spent from now on.
     pub fn set_rate(&mut self, rate: f64) {
-        assert!(rate > 0.0, "a bucket that never fills");
-        self.rate = rate;
+        self.rate = usable(rate);
     }
 
     /// Applies to the debt too, which may have been run up at a rate that was only a guess.
     pub fn correct_rate(&mut self, now: Time, rate: f64) {
         if self.free_at > now {
-            self.free_at = now + (self.free_at - now).mul_f64(self.rate / rate);
+            self.free_at = now + scaled(self.free_at - now, self.rate / rate);
         }
         self.set_rate(rate);
     }
@@ -70,6 +68,12 @@ impl Bucket {
         }
         is_free
     }
+}
+
+/// Rates are computed from what peers say, so a release build takes a wrong one for the least.
+fn usable(rate: f64) -> f64 {
+    debug_assert!(rate > 0.0, "a bucket that never fills");
+    rate.max(f64::MIN_POSITIVE)
 }
 
 #[cfg(test)]

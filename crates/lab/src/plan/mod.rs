@@ -191,6 +191,9 @@ pub struct Network {
     pub one_way: Vec<Vec<Duration>>,
     /// Each packet is delayed by a further amount, drawn uniformly up to this.
     pub jitter: Duration,
+    /// The most datagrams that the simulator takes from a socket in one read.
+    #[serde(default)]
+    pub read_datagrams: Option<std::num::NonZeroUsize>,
     /// Each cap has a drop-tail queue that holds this much of its rate, unless it has its own.
     pub queue: Duration,
     /// The caps that several validators share, in the order of [`Carries`].
@@ -309,6 +312,7 @@ impl Plan {
                 queue: millis(scenario.network.queue_ms),
                 bottlenecks: Vec::new(),
                 loss: scenario.network.loss,
+                read_datagrams: scenario.network.read_datagrams,
             },
             node: scenario.node.clone(),
             expect: scenario.expect.clone(),

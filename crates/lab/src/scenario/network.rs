@@ -1,5 +1,7 @@
 //! The part of the scenario language that describes validators' links and what lies between them.
 
+use std::num::NonZeroUsize;
+
 use rand::Rng;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -146,6 +148,9 @@ pub struct Network {
     pub thin_paths: Vec<ThinPath>,
     /// Loss on top of what full queues drop.
     pub loss: Loss,
+    /// Every simulated node reads its socket so many datagrams at a time, and hashes the runs of each read. Without
+    /// this only nodes on fast links join runs, in one read for each turn, which costs the simulator less.
+    pub read_datagrams: Option<NonZeroUsize>,
 }
 
 impl Default for Network {
@@ -159,6 +164,7 @@ impl Default for Network {
             sites: Vec::new(),
             thin_paths: Vec::new(),
             loss: Loss::default(),
+            read_datagrams: None,
         }
     }
 }

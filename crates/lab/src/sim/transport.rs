@@ -6,12 +6,13 @@
 //! dies tells nobody.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use swell_protocol::PeerId;
-use swell_protocol::live::Input;
+use swell_protocol::live::{Coalescing, Input};
 use swell_protocol::wire::signing::TwinFrame;
 use swell_protocol::wire::{FRAMING_BYTES, Packet, VERSIONS};
 
@@ -244,6 +245,16 @@ impl Transport {
             Kind::Close => self.lose(peer),
             _ => {}
         }
+    }
+
+    /// Joins each peer's waiting packets into runs and hashes those, as a node does after each read of its socket.
+    pub fn coalesce(&mut self, read_datagrams: Option<NonZeroUsize>) {
+        let (mut inputs, most) =
+            (std::mem::take(&mut self.inputs), read_datagrams.map_or(usize::MAX, usize::from));
+        let reads = std::iter::from_fn(|| {
+            (!inputs.is_empty()).then(|| Vec::from_iter(inputs.drain(..most.min(inputs.len()))))
+        });
+        self.inputs = Coalescing::of_reads(reads).into();
     }
 
     fn receive_unconnected(&mut self, now: Duration, peer: u32, id: ConnectionId, kind: Kind) {

@@ -14,7 +14,7 @@ use super::judge::{Finding, Judge};
 use super::meter::{LossCounts, Reading};
 use super::{Direction, Tuning};
 use crate::tunable::millis;
-use crate::{BYTES_PER_MBIT, Confidence, LinkRates};
+use crate::{BYTES_PER_MBIT, Confidence, LinkRates, bounded};
 
 /// A link that has not been full is offered this many times what it has carried, as in slow start.
 pub(super) const STARTUP_GAIN: f64 = 2.0;
@@ -593,7 +593,7 @@ pub(super) fn agree(a: f64, b: f64) -> bool {
 }
 
 fn plausible(rate: f64) -> f64 {
-    rate.clamp(*LinkRates::PLAUSIBLE.start(), *LinkRates::PLAUSIBLE.end())
+    bounded(rate, *LinkRates::PLAUSIBLE.start(), *LinkRates::PLAUSIBLE.end())
 }
 
 #[cfg(test)]

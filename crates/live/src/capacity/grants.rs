@@ -25,7 +25,7 @@ use super::meter::{Meter, median};
 use super::{PERIOD, STANDING_QUEUE, Tuning};
 use crate::signal::Demand;
 use crate::tunable::millis;
-use crate::{PeerId, Time};
+use crate::{PeerId, Time, seconds};
 
 /// How often the level is reconsidered.
 const STEP: Duration = Duration::from_millis(50);
@@ -261,7 +261,7 @@ impl Grants {
         self.debts.retain(|_, debt| *debt > 0.1);
         let delays = std::mem::take(&mut self.delays).into_iter();
         let queue = median(delays.filter(|it| is_picked(it.0)).map(|it| it.1.as_secs_f64()));
-        self.queue = queue.map_or(Duration::ZERO, Duration::from_secs_f64);
+        self.queue = queue.map_or(Duration::ZERO, seconds);
 
         if let Some(reach) = self.reach.as_mut().filter(|_| queue.is_some()) {
             let is_full = self.queue > STANDING_QUEUE || is_dropping;

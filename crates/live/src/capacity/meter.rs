@@ -14,7 +14,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::Sample;
-use crate::{PeerId, Time};
+use crate::{PeerId, Time, seconds};
 
 /// Two packets that were sent further apart than this belong to different flows.
 const MAX_GAP: Duration = Duration::from_millis(500);
@@ -226,7 +226,7 @@ impl Meter {
     /// The queue that most paths have met of late, whoever is at their other end.
     pub fn recent_queue(&self, now: Time) -> Duration {
         median(self.recent(now).map(|(_, queue)| queue.as_secs_f64()))
-            .map_or(Duration::ZERO, Duration::from_secs_f64)
+            .map_or(Duration::ZERO, seconds)
     }
 
     /// The queue that each path has met of late.
@@ -251,8 +251,7 @@ impl Meter {
 }
 
 fn median_queue<'a>(paths: impl Iterator<Item = &'a Path>) -> Option<Duration> {
-    median(paths.filter_map(|path| Some(path.last?.queue.as_secs_f64())))
-        .map(Duration::from_secs_f64)
+    median(paths.filter_map(|path| Some(path.last?.queue.as_secs_f64()))).map(seconds)
 }
 
 /// The middle value, or the lower of the two.

@@ -19,7 +19,7 @@ use super::{Contact, Direction, Gauge, Tuning, View};
 use crate::cx::Cx;
 use crate::tunable::millis;
 use crate::wire::Message;
-use crate::{Confidence, LinkRates, PeerId, Time};
+use crate::{Confidence, LinkRates, PeerId, Time, scaled, seconds};
 
 /// In a paced train no helper is sent, or asked for, more than 100 Mbit/s. That bounds the work in a small network.
 pub(super) const HELPER_RATE: f64 = 12.5e6;
@@ -107,7 +107,7 @@ impl Prober {
         let lot = cx.rng.random::<f64>();
         let paid_at = cx.now + FIRST_WAIT + millis(tuning.start_spread_ms * lot);
         // Nodes that started together would otherwise all ask a slow peer for help in the same minute.
-        let wait = ROUTINE_WAIT.mul_f64(0.1 + 1.3 * lot);
+        let wait = scaled(ROUTINE_WAIT, 0.1 + 1.3 * lot);
         let schedule = Schedule {
             probes: 0,
             paid_at,
@@ -282,7 +282,7 @@ impl Prober {
                 cx.now + farthest
             }
         };
-        gauge.meter.restart(start + span.mul_f64(UNREAD)..start + span);
+        gauge.meter.restart(start + scaled(span, UNREAD)..start + span);
         gauge.burst = is_burst.then(|| BurstMeter::new(start, direction, &peers));
         // A train at twice the link's rate leaves a queue as long as itself.
         let read_at = cx.now + farthest + 2 * span + SLACK;
@@ -305,10 +305,10 @@ impl Prober {
             return;
         }
         schedule.found = gauge.controller.rate();
-        let cost = Duration::from_secs_f64(trial.bytes / schedule.found);
+        let cost = seconds(trial.bytes / schedule.found);
         schedule.paid_at = match schedule.probes {
             1 => cx.now + SECOND_WAIT,
-            _ => schedule.paid_at + cost.div_f64(BUDGET_SHARE),
+            _ => schedule.paid_at + seconds(cost.as_secs_f64() / BUDGET_SHARE),
         };
     }
 
@@ -328,6 +328,6 @@ impl Prober {
 
 /// How long a paced train of this `rate` lasts, if `usual` is the span that its state asks for.
 fn paced_span(usual: Duration, rate: f64) -> Duration {
-    let span = usual.mul_f64((FAST_TRAIN / rate).clamp(0.4, 1.0));
-    span.max(Duration::from_secs_f64(MIN_TRAIN_BYTES / rate)).min(LONGEST_TRAIN)
+    let span = scaled(usual, (FAST_TRAIN / rate).clamp(0.4, 1.0));
+    span.max(seconds(MIN_TRAIN_BYTES / rate)).min(LONGEST_TRAIN)
 }

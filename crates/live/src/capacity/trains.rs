@@ -13,7 +13,7 @@ use rand::seq::SliceRandom;
 use super::burst::BURST_SPAN;
 use crate::bucket::Bucket;
 use crate::cx::Cx;
-use crate::{Dropped, PeerId, Time};
+use crate::{Dropped, PeerId, Time, scaled, seconds};
 
 /// What a packet of a train takes on the wire, about. It fits every path that QUIC runs on.
 pub(crate) const PADDED_BYTES: usize = 1200;
@@ -55,7 +55,7 @@ impl Train {
             peers,
             next: 0,
             rate,
-            gap: Duration::from_secs_f64(PADDED_BYTES as f64 / rate),
+            gap: seconds(PADDED_BYTES as f64 / rate),
             due_at: start,
             send_at: start,
             until: start + span,
@@ -87,7 +87,7 @@ impl Train {
         self.next = (self.next + 1) % self.peers.len();
         self.due_at = self.due_at.max(cx.now.before(MAX_LAG)) + self.gap;
         if !self.is_burst {
-            self.send_at = self.due_at + self.gap.mul_f64(cx.rng.random());
+            self.send_at = self.due_at + scaled(self.gap, cx.rng.random());
         }
         (peer, self.is_round_urgent)
     }

@@ -338,7 +338,7 @@ impl Certificates {
                 _,
             ) => {
                 it.on_signed(cx, block, Signed::Share(share.clone()));
-                let me = at.peers.members.me().expect("only a validator signs");
+                let Some(me) = at.peers.members.me() else { return };
                 return self.on_shares(cx, block, (me, share), at);
             }
             (Outcome::Collected(sums), Some(Requests { epoch, collector: Some(it), .. }), _) => {

@@ -1,8 +1,6 @@
 //! A token bucket that can be asked when it will hold a given amount.
 
-use std::time::Duration;
-
-use crate::Time;
+use crate::{Time, seconds};
 
 /// Amounts are wire bytes, and rates are bytes a second. A negative amount is a debt.
 #[derive(Clone, Copy)]
@@ -30,7 +28,7 @@ impl Tokens {
     pub fn reaches(&self, level: f64) -> Time {
         match level - self.bytes {
             ..=0.0 => Time::ZERO,
-            lacking => self.counted_at + Duration::from_secs_f64(lacking / self.rate),
+            lacking => self.counted_at + seconds(lacking / self.rate),
         }
     }
 

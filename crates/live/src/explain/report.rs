@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use swell_codec::Layout;
 
 use super::{Flow, Record, Records, STALL, Step};
-use crate::{BYTES_PER_MBIT, BlockStatus, Confidence, IndexSet, PeerId, PublicKey, Time};
+use crate::{BYTES_PER_MBIT, BlockStatus, Confidence, IndexSet, PeerId, PublicKey, Time, scaled};
 
 /// A link that carried this share of its estimate was full. Blocks fill theirs to about nine tenths.
 const FULL: f64 = 0.75;
@@ -306,7 +306,7 @@ impl Record {
         };
         let (wait, cpu) = (sum(&[Phase::FirstChunk]), sum(&[Phase::Draft, Phase::Rebuild]));
         let transfer = sum(&[Phase::Recipe, Phase::Chunks]);
-        let is_much = |span: Duration| span > (wait + transfer).mul_f64(MUCH);
+        let is_much = |span: Duration| span > scaled(wait + transfer, MUCH);
         let by_lanes: u32 = self.lanes.iter().map(|lane| lane.chunks).sum();
         let certified = self.at(Step::Certified).unwrap_or(now);
         let was_capped = self.at(Step::AllowanceSpent).is_some_and(|at| certified - at > RECEIPTS);

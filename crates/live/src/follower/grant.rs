@@ -8,8 +8,8 @@
 
 use std::time::Duration;
 
-use crate::Time;
 use crate::capacity::Sample;
+use crate::{Time, bounded};
 
 /// The first grant and the least, in bytes a second.
 const FIRST: f64 = 1e6;
@@ -81,7 +81,7 @@ impl Grant {
         let valid = period.valid_bytes as f64 / (now - period.began_at).as_secs_f64();
         let is_full = period.lost * LOSS_PART > period.arrived + period.lost;
         if is_full && now >= self.may_fall_at {
-            self.rate = (DRAIN * valid).clamp(MAX_FALL * self.rate, self.rate);
+            self.rate = bounded(DRAIN * valid, MAX_FALL * self.rate, self.rate);
             self.may_fall_at = now + FALL_GAP;
         } else if !is_full && queue < QUEUE {
             self.rate = self.rate.max(GAIN * valid);

@@ -248,7 +248,7 @@ impl Follower {
         };
         let root = ask.id.root;
         let arrival = self.arrivals.iter_mut().find(|arrival| arrival.id.root == root);
-        let arrival = arrival.expect("a block that is asked for is being gathered");
+        let Some(arrival) = arrival else { return Ok(Checked::Uncheckable) };
         match (arrival.held.check(&piece)?, piece.id) {
             (Checked::Uncheckable, _) => {
                 ask.waiting.push(piece);

@@ -404,7 +404,7 @@ impl Link {
         let (each, mut stamps) = (run.wire_bytes_each(), run.stamps());
         let Some(first) = stamps.next() else { return Sample::default() };
         let mut sum = self.inbound.receive(now, first, each);
-        let between = run.pieces().len().saturating_sub(2);
+        let between = run.chunks().len().saturating_sub(2);
         let noted =
             if self.inbound.receive_after(first.number, between, each) { between } else { 0 };
         sum.bytes += noted * each;

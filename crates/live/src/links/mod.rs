@@ -30,7 +30,7 @@ use crate::bucket::Bucket;
 use crate::cx::Cx;
 use crate::signal::{Shipment, Signal};
 use crate::wire::Message;
-use crate::{IndexSet, Output, PeerId, Time};
+use crate::{IndexSet, Output, PeerId, Time, scaled};
 
 /// Links are kept for times that follow the slot's length, within these bounds. Shorter times would
 /// cost more in handshakes than they save, and the transport ends a link that is idle for 30 s.
@@ -345,7 +345,7 @@ impl Links {
         let dial = self.end_dial(peer);
         dial.own_failures += u32::from(is_own);
         let wait = (FIRST_REDIAL * (1 << dial.failures.min(8))).min(MAX_REDIAL);
-        dial.retry_at = cx.now + wait.mul_f64(cx.rng.random_range(0.75..1.25));
+        dial.retry_at = cx.now + scaled(wait, cx.rng.random_range(0.75..1.25));
         dial.failures += u32::from(!was_idle);
     }
 

@@ -76,20 +76,19 @@ impl Links {
         self.with_link(peer, |link| link.review_grant(now, grant));
     }
 
-    /// Puts a piece in a packet for a connected peer. `intake` is for an acknowledgement beside it.
+    /// Puts a piece in a packet, if the peer is connected. `intake` is for an acknowledgement beside it.
     pub fn carry(
         &mut self,
         cx: &Cx,
         peer: PeerId,
         piece: Piece,
         intake: impl FnOnce() -> Intake,
-    ) -> Packet {
-        let packet = self.with_link(peer, |link| {
+    ) -> Option<Packet> {
+        self.with_link(peer, |link| {
             let packet = link.carry(cx.now, piece, intake);
             link.set_link_bytes(cx.counters.sent_bytes.total());
             packet
-        });
-        packet.expect("a piece is chosen only for a connected peer")
+        })
     }
 
     /// Puts each piece in a packet for `queue`, and gives their wire bytes. This node has sent `link_bytes` before them.

@@ -22,7 +22,7 @@ use crate::links::Links;
 use crate::network::Seat;
 use crate::signal::Signal;
 use crate::wire::Load;
-use crate::{Epoch, PeerId, Time};
+use crate::{Epoch, PeerId, Time, bounded};
 
 /// The one-way delay assumed for another region until a link to it has been measured.
 const UNKNOWN_REGION_MS: f64 = 60.0;
@@ -555,7 +555,7 @@ impl Contacts {
             .max(self.cost.mean_uplink);
         claims
             .iter()
-            .map(|claim| claim.unwrap_or(usual).clamp(MIN_LANE * usual, MAX_LANE * usual))
+            .map(|claim| bounded(claim.unwrap_or(usual), MIN_LANE * usual, MAX_LANE * usual))
             .collect()
     }
 

@@ -3,9 +3,9 @@
 //! Distance and load trade against each other. Where uplink is plentiful the nearest member wins.
 //! Where it is scarce, a few per cent of overload outweigh an ocean, and load evens out.
 
-use crate::LinkRates;
 use crate::tunable::tunable;
 use crate::wire::Load;
+use crate::{LinkRates, bounded};
 
 tunable! {
     /// What a member with its fair load costs. Load counts by its square, so upload follows capacity.
@@ -95,10 +95,10 @@ impl CostModel {
         downlinks.retain(|&downlink| downlink > 0.0);
         let is_known = 2 * downlinks.len() > uplinks.len();
         let slow_downlink = is_known.then(|| quantile(&mut downlinks, SLOW_SHARE));
-        let pace = slow_downlink.unwrap_or(0.0).clamp(MIN_PACE * mean_uplink, mean_uplink);
+        let pace = bounded(slow_downlink.unwrap_or(0.0), MIN_PACE * mean_uplink, mean_uplink);
         downlinks.resize(uplinks.len(), f64::INFINITY);
         let max_pace =
-            quantile(&mut downlinks, SLOW_SHARE).clamp(MIN_PACE * mean_uplink, mean_uplink);
+            bounded(quantile(&mut downlinks, SLOW_SHARE), MIN_PACE * mean_uplink, mean_uplink);
         Self { tuning, max_uplink, mean_uplink, pace, slow_downlink, max_pace }
     }
 

@@ -17,7 +17,7 @@ use super::contacts::Contacts;
 use crate::cx::Cx;
 use crate::signal::{Demand, Service, Signal};
 use crate::wire::Message;
-use crate::{Incident, PeerId, Time};
+use crate::{Incident, PeerId, Time, bounded};
 
 /// How long an answer to `Subscribe` is awaited: a few times the way round the world.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -184,7 +184,8 @@ impl Providers {
                 (price(now, lane, peer, subscribers, contacts, view), peer)
             })
             .collect();
-        priced.sort_by(|a, b| a.0.partial_cmp(&b.0).expect("a price is a number"));
+        priced
+            .sort_by(|(a, _), (b, _)| a.is_suspect.cmp(&b.is_suspect).then(a.ms.total_cmp(&b.ms)));
         priced
     }
 
@@ -218,7 +219,7 @@ impl Providers {
                 let chance = if contacts.is_lane_flooded(lane) {
                     1.0
                 } else {
-                    (gain / current.ms / 2.0).max(0.05)
+                    bounded(gain / current.ms / 2.0, 0.05, 1.0)
                 };
                 if gain < worth_moving_ms || !cx.rng.random_bool(chance) {
                     return;

@@ -1,7 +1,6 @@
 //! Where blobs go: this node's own to the network, and peers' to the driver.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use swell_codec::{Encoded, Root, Verdict};
 
@@ -12,7 +11,7 @@ use crate::transfers::{PLAIN_COST, travels_whole};
 use crate::wire::Message;
 use crate::{
     BlobHeader, BlockId, Checked, Content, Dropped, Header, Membership, Output, PeerId, Recipe,
-    Slot, Time,
+    Slot, Time, seconds,
 };
 
 /// Holes are spread unevenly over a draft's columns, so they need this many times their length in parity.
@@ -102,7 +101,7 @@ impl Live {
         let (live, others): (Vec<_>, _) = sample.partition(|&peer| self.peers.links.is_live(peer));
         // A node that is cut off asks those that it cannot reach yet.
         let sample = if live.is_empty() { others } else { live }.into_iter();
-        let take = Duration::from_secs_f64(bytes as f64 / contacts.cost().pace);
+        let take = seconds(bytes as f64 / contacts.cost().pace);
         for peer in self.ahead.on_sent(&mut self.cx, id, (item_bytes, take), sample) {
             self.ask_to_confirm(peer, id);
         }

@@ -90,7 +90,7 @@ impl Live {
             self.peers.open_record(&mut self.cx, id, Origin::Unasked);
         }
         let id = self.transfers.unfinished(root).pop().unwrap_or_else(|| self.open_root(label));
-        let record = self.catalog.get(id).expect("a block that moves has a record");
+        let Some(record) = self.catalog.get(id) else { return };
         self.transfers.fetch(&mut self.cx, record, goal, env!(self));
         self.timers.tick_at = self.cx.now;
     }

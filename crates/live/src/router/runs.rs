@@ -20,18 +20,18 @@ impl Live {
 
     /// Takes a validator's run whose chunks are all good, and are all new or all held. Otherwise it changes nothing.
     fn take_run(&mut self, peer: PeerId, run: &Run) -> Option<()> {
-        let (now, pieces) = (self.cx.now, run.pieces());
-        let is_plain = pieces.len() > 1
+        let (now, alias, count) = (self.cx.now, run.head().alias, run.chunks().len());
+        let is_plain = count > 1
             && self.peers.links.get(peer).is_some()
-            && !self.announcements.is_deferred(peer, pieces[0].alias);
-        let meaning = is_plain.then(|| self.announcements.meaning(peer, pieces[0].alias))?;
+            && !self.announcements.is_deferred(peer, alias);
+        let meaning = is_plain.then(|| self.announcements.meaning(peer, alias))?;
         let checked = self.transfers.check_run(meaning, run)?;
 
         let sample = self.peers.links.on_run(now, peer, run);
         self.peers.capacity.on_arrival(now, sample.bytes);
-        self.charge_debt(peer, meaning, pieces.len());
+        self.charge_debt(peer, meaning, count);
         self.peers.capacity.on_received(peer, sample);
-        let purpose = self.transfers.on_run(&mut self.cx, peer, pieces, checked, env!(self));
+        let purpose = self.transfers.on_run(&mut self.cx, peer, checked, env!(self));
         self.count_pieces(peer, meaning, Some(purpose), sample);
         Some(())
     }

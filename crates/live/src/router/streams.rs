@@ -14,7 +14,7 @@ use crate::label::Label;
 use crate::serving::Source;
 use crate::signal::Alias;
 use crate::streams::Room;
-use crate::{BlobHeader, BlockId, Checked, Offence, Output, PeerId, Slice, Slot};
+use crate::{BlobHeader, BlockId, Checked, Offence, Output, PeerId, Slice, Slot, seconds};
 
 /// A slice is not cut while the slowest downlinks need this long for those that are unconfirmed.
 /// Where slices wait long to be cut, there is room for two of them.
@@ -88,7 +88,7 @@ impl Live {
         let wait_s = self.transfers.rate_for_slices(now, env!(self)).map(|it| fixed_costs / it);
         let wait_s = wait_s.unwrap_or(0.0).min(MAX_WAIT_S);
         Room {
-            wait: Duration::from_secs_f64(wait_s),
+            wait: seconds(wait_s),
             affordable: self.egress.room_for_items(slot).saturating_sub(FIXED_COST_BYTES),
             window: self.ahead.window(now, slot, (pace * WINDOW_S.max(2.0 * wait_s)) as u64),
             gap: Duration::from_secs(1) / slices_per_s(slot, members) as u32,

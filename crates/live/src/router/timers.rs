@@ -291,7 +291,7 @@ impl Live {
             self.peers.links.prompt_next(peer);
         }
         let intake = || self.peers.capacity.intake(now, peer);
-        let packet = self.peers.links.carry(&self.cx, peer, piece, intake);
+        let packet = self.peers.links.carry(&self.cx, peer, piece, intake)?;
         self.egress.on_paced(now, Some(peer), pace);
         if pace == Pace::Scavenger && matches!(purpose, Purpose::Repair | Purpose::Proof) {
             self.serving.on_passed();

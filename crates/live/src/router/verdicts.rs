@@ -74,7 +74,8 @@ impl Live {
             ids.push(self.open_root(Label::of_root(commitment, None)));
         }
         for id in ids {
-            let record = self.catalog.get(id).expect("it has just been listed");
+            // The verdict on an earlier one may have pushed this record out.
+            let Some(record) = self.catalog.get(id) else { continue };
             self.transfers.make_room(&mut self.cx, record, env!(self));
             self.on_verdict(id, verdict);
         }

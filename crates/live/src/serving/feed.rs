@@ -122,7 +122,7 @@ impl Feed {
             self.sent += 1;
             PieceId::Chunk(index as u16)
         };
-        Some((id, held.get(id).expect("a chunk is held with its proof")))
+        Some((id, held.get(id)?))
     }
 
     /// The next chunks that it would take from a disk that has these, `count` at most.

@@ -14,8 +14,8 @@ use super::quota::WIRE_COST;
 use super::scheduler::{DEADLINE, Tier};
 use super::transfer::Transfer;
 use super::{Env, Transfers};
-use crate::Time;
 use crate::timing::OVERDUE;
+use crate::{Time, bounded, seconds};
 
 /// A block that comes within this long, or within its slot, has met no backlog.
 const USUAL_DELAY: Duration = Duration::from_millis(500);
@@ -115,7 +115,7 @@ impl Transfers {
                 oldest = oldest.max(transfer.age(now));
             }
         }
-        let needs = Duration::from_secs_f64(WIRE_COST * bytes as f64 / rate.max(1.0));
+        let needs = seconds(WIRE_COST * bytes as f64 / rate.max(1.0));
         if oldest > usual_delay(env) { needs.min(OWN_GROWTH * oldest) } else { Duration::ZERO }
     }
 
@@ -141,8 +141,8 @@ impl Transfers {
                 + old.map(|it| missing(it.held())).sum::<f64>());
         let rate = downlink
             .min(env.overlays.of(env.peers.members.current_epoch()).contacts().cost().mean_uplink);
-        let rate = (WIRE_COST * self.delays.goodput).clamp(LEAST_GOODPUT * rate, rate);
-        let needs = Duration::from_secs_f64(bytes / rate.max(1.0));
+        let rate = bounded(WIRE_COST * self.delays.goodput, LEAST_GOODPUT * rate, rate);
+        let needs = seconds(bytes / rate.max(1.0));
         let lag = self.lag(env).max(self.delays.suspected.saturating_sub(usual_delay(env)));
         // Providers may be further behind than this link is, which shows in the delay.
         let backlog = needs.saturating_sub(usual_delay(env));

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use super::FLOWING;
 use super::scheduler::DEADLINE;
-use crate::Time;
+use crate::{Time, bounded};
 
 /// The bucket saves up for this long, in seconds: the two ticks in which the next fetch starts, and one more.
 const SAVED_S: f64 = 0.075;
@@ -71,9 +71,12 @@ impl Budget {
         };
         // What is asked for at the least rate is no debt for later.
         let most_debt = rates.link.max(rates.least) * FLOWING.as_secs_f64();
-        self.tokens = (self.tokens + rate * elapsed_s).clamp(-most_debt, SAVED_S * rate);
-        self.arrears = (self.arrears + rates.least * elapsed_s)
-            .clamp(-DEADLINE.as_secs_f64() * rates.least, SAVED_S * rates.least);
+        self.tokens = bounded(self.tokens + rate * elapsed_s, -most_debt, SAVED_S * rate);
+        self.arrears = bounded(
+            self.arrears + rates.least * elapsed_s,
+            -DEADLINE.as_secs_f64() * rates.least,
+            SAVED_S * rates.least,
+        );
     }
 
     /// True if old blocks have had their least rate for over this `span` in advance.

@@ -27,7 +27,7 @@ use crate::signal::{Alias, Demand, Signal};
 use crate::timing::OVERDUE;
 use crate::tunable::{millis, tunable};
 use crate::wire::PieceId;
-use crate::{IndexSet, PeerId, Time};
+use crate::{IndexSet, PeerId, Time, bounded};
 
 tunable! {
     /// While live blocks flow, the bucket fills at this share of the downlink.
@@ -123,7 +123,7 @@ impl Transfers {
     fn tried_downlink(&self, now: Time, env: &Env) -> f64 {
         let capacity = &env.peers.capacity;
         let gain = if is_clear(capacity) && !self.is_loaded(now, env) { PROBING_GAIN } else { 1.0 };
-        capacity.best_downlink().clamp(capacity.downlink(), gain * capacity.downlink())
+        bounded(capacity.best_downlink(), capacity.downlink(), gain * capacity.downlink())
     }
 
     /// Notes which of the overdue blocks are scarce.

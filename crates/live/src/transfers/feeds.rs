@@ -18,6 +18,7 @@ use swell_codec::Layout;
 
 pub(super) use self::quotas::Quotas;
 use super::scheduler::Rank;
+use super::verified::Verified;
 use crate::links::Links;
 use crate::tunable::tunable;
 use crate::wire::{Hop, PieceId};
@@ -467,7 +468,14 @@ impl Feeds {
         }
     }
 
-    pub fn check_invariants(&self, links: &Links) {
+    pub fn check_invariants(&self, held: &Verified, links: &Links) {
+        for log in [&self.seeds, &self.lane] {
+            assert_eq!(log.order.len() as u32, log.proofs.len() + log.chunks.len());
+            assert!(log.proofs.is_subset(held.proofs()), "a logged proof is not held");
+            let unheld = log.chunks.difference(held.chunks());
+            let is_segment = |index| held.get(PieceId::Chunk(index as u16)).is_some();
+            assert!(unheld.iter().all(is_segment), "a logged chunk is not held");
+        }
         let asleep = self.asleep.iter().map(|Reverse((_, peer))| peer);
         let mut scheduled: Vec<_> =
             self.ready.iter().flatten().map(|(_, peer)| peer).chain(asleep).collect();

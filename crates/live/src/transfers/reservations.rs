@@ -18,7 +18,7 @@ use crate::cx::Cx;
 use crate::signal::Alias;
 use crate::tunable::millis;
 use crate::wire::Message;
-use crate::{BlockId, LinkRates, PeerId, Time};
+use crate::{BlockId, LinkRates, PeerId, Time, scaled};
 
 /// A block that lacks no more than this share goes first, whatever its turn.
 const LAST_PART: f64 = 0.125;
@@ -72,7 +72,7 @@ impl Reservations {
         if let Some(&last) = queue.last() {
             for peer in senders(last, memory, env) {
                 if let Some(rtt) = env.peers.links.get(peer).and_then(|link| link.recent_rtt()) {
-                    let lead = rtt.mul_f64(tuning.lead);
+                    let lead = scaled(rtt, tuning.lead);
                     let next = queue.iter().find(|t| t.is_own() || !t.inflow().ends_within(lead));
                     ours.insert(peer, next.unwrap_or(&last).id());
                 }
@@ -142,7 +142,7 @@ fn queue(
 
 /// The peers that send live pieces to this node, or will when another block of this one's epoch comes.
 fn senders(transfer: &Transfer, memory: &Memory, env: &Env) -> Vec<PeerId> {
-    let overlay = env.overlays.of(transfer.epoch().expect("a live block has an epoch"));
+    let Some(overlay) = transfer.epoch().map(|it| env.overlays.of(it)) else { return Vec::new() };
     let contacts = overlay.contacts();
     let mates = contacts.my_lane().into_iter().flat_map(|lane| contacts.of_lane(lane));
     let providers = (0..contacts.lane_count()).filter_map(|lane| overlay.provider(lane));

@@ -14,6 +14,8 @@ use crate::{BlockId, PeerId, Purpose};
 /// A run whose chunks are all good, and are all new or all held.
 pub(crate) struct CheckedRun {
     alias: Alias,
+    head: Piece,
+    count: usize,
     new: Vec<Chunk>,
 }
 
@@ -41,26 +43,21 @@ impl Transfers {
         if self.memory.of_root(transfer.id().root).nth(1).is_some() {
             return None;
         }
-        Some(CheckedRun { alias, new: transfer.held().check_run(run)? })
+        let new = transfer.held().check_run(run)?;
+        Some(CheckedRun { alias, head: run.head(), count: run.chunks().len(), new })
     }
 
     /// Takes in a run that has just been checked, and returns what its bytes are to be counted as.
-    pub fn on_run(
-        &mut self,
-        cx: &mut Cx,
-        peer: PeerId,
-        pieces: &[Piece],
-        run: CheckedRun,
-        env: &Env,
-    ) -> Purpose {
-        let transfer = self.memory.by_alias_mut(run.alias).expect("it has just been checked");
+    pub fn on_run(&mut self, cx: &mut Cx, peer: PeerId, run: CheckedRun, env: &Env) -> Purpose {
+        let CheckedRun { alias, head, count, new } = run;
+        let Some(transfer) = self.memory.by_alias_mut(alias) else { return Purpose::Surplus };
         let is_needed = transfer.fetcher().is_some();
-        pieces.iter().for_each(|piece| transfer.on_arrival(cx.now, peer, piece.id));
-        let is_new = transfer.accept_run(cx, peer, pieces, run.new, env) == Checked::New;
-        if is_new && transfer.is_wanted_of(peer, pieces[0].id) {
-            cx.raise(Signal::Useful(peer, pieces.len()));
+        head.id.and_following(count).for_each(|id| transfer.on_arrival(cx.now, peer, id));
+        let is_new = transfer.accept_run(cx, peer, (&head, count), new, env) == Checked::New;
+        if is_new && transfer.is_wanted_of(peer, head.id) {
+            cx.raise(Signal::Useful(peer, count));
         }
-        if is_new && is_needed { purpose_of(&pieces[0]) } else { Purpose::Surplus }
+        if is_new && is_needed { purpose_of(&head) } else { Purpose::Surplus }
     }
 
     /// Up to `most` chunks that directly follow one which has just been picked, for the same peer.
@@ -78,10 +75,9 @@ impl Transfers {
             let bytes = indexes.len() * transfer.held().layout().chunk_bytes();
             self.shares.on_excess(cx.now, after.peer, bytes, env);
         }
-        indexes.map(move |index| {
+        indexes.map_while(move |index| {
             let id = PieceId::Chunk(index as u16);
-            let bytes = transfer.held().get(id).expect("only what is held is picked");
-            Piece { alias, id, hop: after.hop, bytes, hashed: None }
+            transfer.piece(id, after.hop)
         })
     }
 }

@@ -39,7 +39,7 @@ use super::transfer::Transfer;
 use crate::egress::Pace;
 use crate::signal::Alias;
 use crate::tunable::{millis, tunable};
-use crate::{Slot, Time};
+use crate::{Slot, Time, seconds};
 
 tunable! {
     /// A live block waits for an earlier one, if it can then still be in this long after its header.
@@ -221,7 +221,7 @@ impl Order {
 
 /// The time that a transfer takes at this rate, in bytes a second.
 pub(super) fn time_at(transfer: &Transfer, rate: f64) -> Duration {
-    Duration::from_secs_f64(WIRE_COST * transfer.held().layout().block_bytes() as f64 / rate)
+    seconds(WIRE_COST * transfer.held().layout().block_bytes() as f64 / rate)
 }
 
 /// The rate of the slowest links.

@@ -26,7 +26,7 @@ use super::scheduler::pace;
 use super::{Env, FLOWING};
 use crate::bucket::Bucket;
 use crate::timing::OVERDUE;
-use crate::{BlockId, Membership, PeerId, PublicKey, Slot, Time};
+use crate::{BlockId, Membership, PeerId, PublicKey, Slot, Time, scaled, seconds};
 
 /// A proposer is *in excess* while its clock is ahead by over so many slots, and a trip round the world.
 const SAVED_SLOTS: u32 = 2;
@@ -151,7 +151,7 @@ impl Shares {
         members: &Membership,
     ) -> Position {
         let proposers = members.proposers_per_slot(id.slot).max(1) as u32;
-        let takes = Duration::from_secs_f64(bytes / pace);
+        let takes = seconds(bytes / pace);
         if proposers > 1 {
             self.add_to_backlog(came_at, takes, members.slot_duration());
         }
@@ -159,7 +159,7 @@ impl Shares {
         let begins_at = came_at.max(*clock);
         *clock = (begins_at + takes * proposers).min(came_at + LIVE_GIVE_UP);
         let allowed = (SAVED_SLOTS * members.slot_duration() + FLOWING).min(LIVE_GIVE_UP / 2);
-        let is_long = takes * proposers > members.slot_duration().mul_f64(MAX_SHARES);
+        let is_long = takes * proposers > scaled(members.slot_duration(), MAX_SHARES);
         let is_excess = proposers > 1 && (is_long || *clock - came_at > allowed);
         self.history =
             (self.history.0 << 1 | u64::from(is_excess), u64::BITS.min(self.history.1 + 1));

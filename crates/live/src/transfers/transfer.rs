@@ -529,7 +529,7 @@ impl Transfer {
 
     pub fn check_invariants(&self, env: &Env) {
         self.held.check_invariants();
-        self.feeds.check_invariants(&env.peers.links);
+        self.feeds.check_invariants(&self.held, &env.peers.links);
         assert!(self.epoch().is_none_or(|epoch| env.peers.members.has_epoch(epoch.first_slot())));
         assert!(self.is_live() || self.label.is_block(), "a blob that is not live");
         match &self.state {

@@ -142,20 +142,16 @@ impl Verified {
     /// Checks chunks of one group, and gives those that are new. It gives `None` unless the proof is held, all are
     /// good, and all are new or all held. The k-th chunk must be the last.
     pub fn check_run(&self, run: &Run) -> Option<Vec<Chunk>> {
-        let pieces = run.pieces();
-        let id @ PieceId::Chunk(first) = pieces.first()?.id else { return None };
+        let id @ PieceId::Chunk(first) = run.head().id else { return None };
         let group = self.group_of(id)?;
         let proof = match &self.content {
             Content::Whole(encoded) => &encoded.proof(group),
             Content::Partial { proofs, .. } => proofs[group as usize].as_ref()?,
         };
-        let mut new = match run.hashed() {
-            Some(hashed) => proof.check_run(first.into(), hashed.clone()).ok()?,
-            None => pieces.iter().map(|piece| check_chunk(proof, piece)).collect::<Option<_>>()?,
-        };
+        let mut new = proof.check_run(first.into(), run.chunks().clone()).ok()?;
         new.retain(|chunk| !self.chunks.contains(chunk.index()));
         let passes_k = (self.count + 1..self.count + new.len() as u32).contains(&self.layout().k());
-        (new.is_empty() || (new.len() == pieces.len() && !passes_k)).then_some(new)
+        (new.is_empty() || (new.len() == run.chunks().len() && !passes_k)).then_some(new)
     }
 
     /// Keeps the chunks that [`check_run`](Self::check_run) gave.

@@ -9,44 +9,31 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use swell_codec::Hashed;
 use swell_protocol::PeerId;
-use swell_protocol::live::Input;
-use swell_protocol::wire::{Packet, Piece, PieceId, Run};
+use swell_protocol::live::{Coalescing, Input};
+use swell_protocol::wire::{Packet, Run};
 
 use super::endpoint::MAX_DATAGRAM_BYTES;
 
 /// A piece is copied if it would keep more than this much else in memory. A full chunk never does.
 const MAX_PINNED_BYTES: usize = 128;
 
-enum Entry {
-    Ready(Input),
+/// A decoded input, or a packet that is yet to be decoded.
+enum Entry<T> {
+    Ready(T),
     Packet(PeerId, Bytes),
-}
-
-impl Entry {
-    /// Its chunks that have yet to be hashed.
-    fn unhashed(&self) -> &[Piece] {
-        match self {
-            Self::Ready(Input::Run(_, run)) if run.hashed().is_none() => run.pieces(),
-            Self::Ready(Input::Packet(
-                _,
-                Packet { piece: Some(piece @ Piece { id: PieceId::Chunk(_), .. }), .. },
-            )) => std::slice::from_ref(piece),
-            _ => &[],
-        }
-    }
 }
 
 #[derive(Default)]
 pub struct Inputs {
-    entries: VecDeque<Entry>,
+    entries: VecDeque<Entry<Input>>,
     /// The latest packets, which have yet to be [hashed](Self::hash_fresh), and how many they are.
-    fresh: Vec<Entry>,
+    fresh: Vec<Entry<Coalescing>>,
     fresh_packets: usize,
 }
 
 impl Inputs {
     pub fn push_back(&mut self, input: Input) {
-        self.fresh.push(Entry::Ready(input));
+        self.fresh.push(Entry::Ready(Coalescing::Input(input)));
         self.fresh_packets += 1;
     }
 
@@ -54,9 +41,9 @@ impl Inputs {
         let entry = if Packet::has_messages(&bytes) {
             Some(Entry::Packet(peer, bytes))
         } else if let Some(Entry::Ready(last)) = self.fresh.last_mut() {
-            last.coalesce(decode(peer, bytes)).map(Entry::Ready)
+            last.join(decode(peer, bytes)).map(Entry::Ready)
         } else {
-            Some(Entry::Ready(decode(peer, bytes)))
+            Some(Entry::Ready(Coalescing::Input(decode(peer, bytes))))
         };
         // The chunks are still in the processor's cache.
         if entry.is_some() && self.fresh_packets >= Run::MAX_CHUNKS {
@@ -72,26 +59,27 @@ impl Inputs {
             return;
         }
         let mut chunks = Vec::with_capacity(self.fresh_packets);
-        chunks.extend(self.fresh.iter().flat_map(Entry::unhashed).map(|piece| piece.bytes.clone()));
-        let hashed = &mut Hashed::all(chunks);
-        for entry in self.fresh.iter_mut().filter(|entry| !entry.unhashed().is_empty()) {
-            match entry {
-                Entry::Ready(Input::Run(_, run)) => run.take_hashes(hashed),
-                Entry::Ready(Input::Packet(_, Packet { piece: Some(piece), .. })) => {
-                    piece.hashed = hashed.next().map(Box::new);
-                }
-                _ => {}
+        for entry in &self.fresh {
+            if let Entry::Ready(input) = entry {
+                chunks.extend_from_slice(input.unhashed());
             }
         }
-        self.entries.extend(self.fresh.drain(..));
+        let batch = &mut Hashed::all(chunks);
+        self.entries.extend(self.fresh.drain(..).map(|entry| match entry {
+            Entry::Ready(input) => Entry::Ready(input.close_with(batch)),
+            Entry::Packet(peer, bytes) => Entry::Packet(peer, bytes),
+        }));
         self.fresh_packets = 0;
     }
 
     /// True if the protocol has yet to hear that this peer has connected.
     pub fn has_connected(&self, peer: PeerId) -> bool {
-        let is_news =
-            |it: &_| matches!(it, Entry::Ready(Input::Connected { peer: p, .. }) if *p == peer);
-        self.entries.iter().chain(&self.fresh).any(is_news)
+        let is_news = |it: &Input| matches!(it, Input::Connected { peer: p, .. } if *p == peer);
+        self.entries.iter().any(|it| matches!(it, Entry::Ready(input) if is_news(input)))
+            || self
+                .fresh
+                .iter()
+                .any(|it| matches!(it, Entry::Ready(Coalescing::Input(input)) if is_news(input)))
     }
 
     pub fn pop_front(&mut self) -> Option<Input> {

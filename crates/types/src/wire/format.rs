@@ -6,6 +6,7 @@ use bytes::{BufMut, Bytes};
 
 use super::Stripe;
 use super::primitives::{Count, Field, Into, Sink, get, take};
+use super::run::ChunkHeader;
 use super::{Ack, Hop, Load, MAX_PACKET_BYTES, Malformed, Message, Packet, Piece, PieceId, Stamp};
 
 // The first byte says what follows. Bits 4 and 5 give a piece's hop, or are zero if there is none.
@@ -79,15 +80,14 @@ impl Packet {
     }
 
     /// Parses a datagram that has only a chunk, and asks for no prompt acknowledgement. The piece's bytes are given apart.
-    pub(super) fn decode_bare_chunk(datagram: &[u8]) -> Option<(Stamp, Piece, &[u8])> {
+    pub(super) fn decode_bare_chunk(datagram: &[u8]) -> Option<(ChunkHeader, &[u8])> {
         let ([flags, fields @ ..], bytes) = datagram.split_first_chunk::<9>()?;
         let is_bare = flags & !(3 << HOP_SHIFT) == STAMPED && datagram.len() <= MAX_PACKET_BYTES;
         let hop = hop_of(*flags).filter(|_| is_bare)?;
         let [number, ticks, alias, index] =
             std::array::from_fn(|nth| u16::from_be_bytes(fields.as_chunks().0[nth]));
-        let piece =
-            Piece { alias, id: PieceId::Chunk(index), hop, bytes: Bytes::new(), hashed: None };
-        Some((Stamp { number, ticks, urgent: false }, piece, bytes))
+        let stamp = Stamp { number, ticks, urgent: false };
+        Some((ChunkHeader { stamp, alias, index, hop }, bytes))
     }
 
     /// Parses a whole datagram. A piece's bytes are a slice of it, not a copy.

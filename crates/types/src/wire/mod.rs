@@ -35,14 +35,14 @@ pub use deputy::Deputy;
 pub use derive::List;
 pub(crate) use derive::{wire_enum, wire_struct};
 pub use primitives::{Field, Malformed, Sink};
-pub use run::{Run, RunDecoder};
+pub use run::{OpenRun, Run, RunDecoder};
 pub use spare::Spare;
 
 /// A node's short name for a block. Its pieces carry it on the wire.
 pub type Alias = u16;
 
 /// The wire versions that this build speaks. Each connection uses the highest that both ends do.
-pub const VERSIONS: RangeInclusive<u8> = 4..=4;
+pub const VERSIONS: RangeInclusive<u8> = 5..=5;
 
 /// No packet is longer. The longest chunk and the longest control message both fit.
 pub const MAX_PACKET_BYTES: usize = 16 * 1024;
@@ -123,6 +123,17 @@ pub enum PieceId {
     Proof(u16),
     /// The chunk with this index.
     Chunk(u16),
+}
+
+impl PieceId {
+    /// So many consecutive pieces of this kind, of which this is the first.
+    pub fn and_following(self, count: usize) -> impl Iterator<Item = Self> {
+        let (Self::Proof(first) | Self::Chunk(first)) = self;
+        (first..=u16::MAX).take(count).map(move |at| match self {
+            Self::Proof(_) => Self::Proof(at),
+            Self::Chunk(_) => Self::Chunk(at),
+        })
+    }
 }
 
 /// Which of a chunk's three hops a piece is making.

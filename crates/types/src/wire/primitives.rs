@@ -114,10 +114,12 @@ impl Field for bool {
     }
 }
 
-/// LEB128: seven bits at a time, lowest first.
-impl Field for u64 {
+/// LEB128: seven bits at a time, lowest first, in ten bytes at most.
+struct Varint(u128);
+
+impl Field for Varint {
     fn write(&self, sink: &mut impl Sink) {
-        let mut rest = *self;
+        let mut rest = self.0;
         while rest >= 0x80 {
             sink.put(&(rest as u8 | 0x80));
             rest >>= 7;
@@ -126,15 +128,25 @@ impl Field for u64 {
     }
 
     fn read(input: &mut Bytes) -> Result<Self, Malformed> {
-        let mut value = 0u128;
+        let mut value = 0;
         for shift in (0..64).step_by(7) {
             let byte: u8 = get(input)?;
             value |= u128::from(byte & 0x7f) << shift;
             if byte < 0x80 {
-                return value.try_into().map_err(|_| Malformed);
+                return Ok(Self(value));
             }
         }
         Err(Malformed)
+    }
+}
+
+impl Field for u64 {
+    fn write(&self, sink: &mut impl Sink) {
+        sink.put(&Varint((*self).into()));
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
+        get::<Varint>(input)?.0.try_into().map_err(|_| Malformed)
     }
 }
 
@@ -213,16 +225,20 @@ impl Field for Bytes {
 /// The slot is written plus one. [`BlockId::of_root`] thus has a zero, which takes one byte, and no proposer follows.
 impl Field for BlockId {
     fn write(&self, sink: &mut impl Sink) {
-        sink.put(&self.slot.wrapping_add(1)).put(&self.root);
-        if self.slot < Slot::MAX {
-            sink.put(&self.proposer);
-        }
+        match *self == Self::of_root(self.root) {
+            true => sink.put(&Varint(0)).put(&self.root),
+            false => {
+                sink.put(&Varint(u128::from(self.slot) + 1)).put(&self.root).put(&self.proposer)
+            }
+        };
     }
 
     fn read(input: &mut Bytes) -> Result<Self, Malformed> {
-        let (slot, root): (Slot, Root) = get(input)?;
+        let (Varint(slot), root) = get(input)?;
         match slot.checked_sub(1) {
-            Some(slot) => Ok(Self { slot, proposer: get(input)?, root }),
+            Some(slot) => {
+                Ok(Self { slot: slot.try_into().or(Err(Malformed))?, proposer: get(input)?, root })
+            }
             None => Ok(Self::of_root(root)),
         }
     }

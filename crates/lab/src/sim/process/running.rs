@@ -1,6 +1,5 @@
 //! One turn of a simulated process, and the calls of its client.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -168,11 +167,12 @@ impl Host for Running<'_> {
     fn receive(&mut self) -> bool {
         let Process { transport, engine, .. } = &mut *self.process;
         transport.run_timers(self.now);
-        if engine.swarm().live().downlink() >= live::FAST_LINK {
+        let read_datagrams = self.parts.stage.plan.network.read_datagrams;
+        if read_datagrams.is_some() || engine.swarm().live().downlink() >= live::FAST_LINK {
             while let Some(flight) = self.parts.wire.receive(self.now) {
                 transport.receive(self.now, flight.from.into(), flight.frame);
             }
-            transport.inputs = coalesced(std::mem::take(&mut transport.inputs));
+            transport.coalesce(read_datagrams);
         }
         false
     }
@@ -184,20 +184,22 @@ impl Host for Running<'_> {
             transport.receive(self.now, flight.from.into(), flight.frame);
         }
         let input = transport.inputs.pop_front()?;
-        let (from, pieces, cpu) = match &input {
+        let (from, hop, count, each) = match &input {
             live::Input::Packet(from, packet) => {
-                (from, packet.piece.as_slice(), cost::RECEIVE.of(packet.encoded_len()))
+                (from, packet.piece.as_ref().map(|it| it.hop), 1, packet.encoded_len())
             }
-            live::Input::Run(from, run) => {
-                let each = cost::RECEIVE.of(run.wire_bytes_each() - FRAMING_BYTES);
-                (from, run.pieces(), each * run.pieces().len() as u32)
-            }
+            live::Input::Run(from, run) => (
+                from,
+                Some(run.head().hop),
+                run.chunks().len(),
+                run.wire_bytes_each() - FRAMING_BYTES,
+            ),
             _ => return Some(input.into()),
         };
-        if let Some(arrivals) = &mut self.parts.client.arrivals {
-            pieces.iter().for_each(|piece| arrivals.note(self.now, *from, piece.hop));
+        if let Some((arrivals, hop)) = self.parts.client.arrivals.as_mut().zip(hop) {
+            (0..count).for_each(|_| arrivals.note(self.now, *from, hop));
         }
-        self.process.packet_cpu += cpu;
+        self.process.packet_cpu += cost::RECEIVE.of(each) * count as u32;
         Some(input.into())
     }
 
@@ -223,25 +225,4 @@ impl Host for Running<'_> {
         self.process.obey(self.now, output, &mut self.parts);
         answer
     }
-}
-
-/// Joins each peer's packets into runs, as a node's transport does.
-fn coalesced(inputs: VecDeque<live::Input>) -> VecDeque<live::Input> {
-    let (mut joined, mut latest) = (VecDeque::<live::Input>::new(), BTreeMap::new());
-    for input in inputs {
-        let live::Input::Packet(peer, _) = input else {
-            latest.clear();
-            joined.push_back(input);
-            continue;
-        };
-        let unjoined = match latest.get(&peer).and_then(|&at| joined.get_mut(at)) {
-            Some(last) => last.coalesce(input),
-            None => Some(input),
-        };
-        if let Some(input) = unjoined {
-            latest.insert(peer, joined.len());
-            joined.push_back(input);
-        }
-    }
-    joined
 }

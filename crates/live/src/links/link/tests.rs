@@ -56,9 +56,11 @@ fn a_run_is_acknowledged_as_its_packets_are_after_a_gap_a_repeat_or_a_wrap() {
                 singly.receive(START, it.stamp.unwrap(), it.wire_bytes(), vec![]).unwrap();
             expected = (expected.0 + it.bytes, expected.1 + it.arrived, expected.2 + it.lost);
         }
-        let mut run = Run::of(&mut packets.next().unwrap(), &mut packets.next().unwrap()).unwrap();
+        let mut run =
+            crate::wire::OpenRun::of(&mut packets.next().unwrap(), &mut packets.next().unwrap())
+                .unwrap();
         assert!(packets.all(|mut packet| run.try_push(&mut packet)));
-        let Sample { bytes, arrived, lost, .. } = at_once.receive_run(START, &run);
+        let Sample { bytes, arrived, lost, .. } = at_once.receive_run(START, &run.hash());
         assert_eq!(((bytes, arrived, lost), at_once.due()), (expected, singly.due()));
         assert_eq!(poll(&mut at_once, START), poll(&mut singly, START));
     }

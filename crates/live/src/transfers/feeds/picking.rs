@@ -119,10 +119,11 @@ impl Feeds {
         if count > 0 {
             let mut queues = self.ready.iter_mut();
             let place = queues.find_map(|it| Some((it.iter().position(|it| it.1 == peer)?, it)));
-            let (at, queue) = place.expect("a feed that has just been served is ready");
-            queue.remove(at);
-            self.sent_in_burst = 0;
-            self.enqueue(peer);
+            if let Some((at, queue)) = place {
+                queue.remove(at);
+                self.sent_in_burst = 0;
+                self.enqueue(peer);
+            }
         }
         count as u32
     }

@@ -49,7 +49,7 @@ impl Rig {
         _ = self.feeds.ready_ranks(self.world.now());
         let pick =
             self.feeds.next(self.world.now(), rank, &self.held, &self.world.peers.links, |_| false);
-        self.feeds.check_invariants(&self.world.peers.links);
+        self.feeds.check_invariants(&self.held, &self.world.peers.links);
         pick
     }
 

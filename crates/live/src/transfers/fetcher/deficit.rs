@@ -21,7 +21,7 @@ use crate::transfers::quota::Tuning;
 use crate::transfers::verified::Verified;
 use crate::tunable::millis;
 use crate::wire::Message;
-use crate::{Incident, PeerId, Time};
+use crate::{Incident, PeerId, Time, scaled, seconds};
 
 /// A request has so many chunks more than the deficit, since providers round their shares differently.
 const SPARE_CHUNKS: u32 = 2;
@@ -191,10 +191,9 @@ impl Deficit {
         let deficit = layout.k().saturating_sub(held.count());
         let takes =
             layout.block_bytes() as f64 / view.overlay.contacts().cost().likely_pace().max(1.0);
-        let quiet = millis(self.tuning.quiet_ms)
-            .max((Duration::from_secs_f64(takes) + self.lag) / QUIET_PART)
+        let quiet = millis(self.tuning.quiet_ms).max((seconds(takes) + self.lag) / QUIET_PART)
             + view.capacity.downlink_delay();
-        let is_long = Duration::from_secs_f64(takes) + self.lag >= millis(self.tuning.rate_span_ms)
+        let is_long = seconds(takes) + self.lag >= millis(self.tuning.rate_span_ms)
             && self
                 .flowing_since
                 .is_some_and(|it| now - it >= millis(self.tuning.rate_span_ms) + self.lag);
@@ -306,7 +305,7 @@ impl Deficit {
                 false if is_long => {
                     left.min(((brought * ahead) as u32).saturating_add_signed(account.extra.max(0)))
                 }
-                false if is_ending && account.extra <= 0 && flowed > quiet.mul_f64(RATE_SHARE) => {
+                false if is_ending && account.extra <= 0 && flowed > scaled(quiet, RATE_SHARE) => {
                     left.min((brought * quiet.div_duration_f64(flowed)) as u32)
                 }
                 false => left,

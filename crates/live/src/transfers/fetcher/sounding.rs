@@ -11,7 +11,7 @@ use std::time::Duration;
 use crate::capacity::Capacity;
 use crate::cx::Cx;
 use crate::wire::Message;
-use crate::{BlockId, PeerId, Time};
+use crate::{BlockId, PeerId, Time, scaled};
 
 /// A shorter queue cannot be told from a path's jitter.
 const LEAST_QUEUE: Duration = Duration::from_millis(15);
@@ -54,7 +54,7 @@ impl Sounding {
     /// Counts the proposer's latest packet, and asks for another if that is due.
     pub fn tend(&mut self, cx: &mut Cx, block: BlockId, proposer: PeerId, capacity: &Capacity) {
         let kept = MEMORY_S / (MEMORY_S + (cx.now - self.longest.1).as_secs_f64());
-        let longest = self.longest.0.mul_f64(kept).max(capacity.downlink_delay());
+        let longest = scaled(self.longest.0, kept).max(capacity.downlink_delay());
         self.longest = (longest, cx.now);
         if let Some((at, delay)) = capacity.delay_from(proposer).filter(|it| it.0 > self.counted_at)
         {

@@ -11,7 +11,7 @@ use crate::transfers::transfer::Transfer;
 use crate::transfers::{Env, FLOWING, Transfers};
 use crate::tunable::millis;
 use crate::wire::{FRAMING_BYTES, Hop, Piece, PieceId};
-use crate::{PeerId, Purpose, Time};
+use crate::{PeerId, Purpose, Time, scaled, seconds};
 
 /// Transfers of one priority open together, but for the few that have caps. So only so many are asked when.
 const MAX_LOOKS: usize = 16;
@@ -133,7 +133,7 @@ impl Transfers {
                         let mut same_slot = before().filter(|it| it.id().slot == slot);
                         return same_slot.any(|it| it.has_pieces_for(peer) && !is_shut(it));
                     }
-                    let takes = Duration::from_secs_f64(WIRE_COST * bytes / pace(env));
+                    let takes = seconds(WIRE_COST * bytes / pace(env));
                     let may_wait =
                         tier != Tier::Live || age < self.tuning.scheduler.patience(takes);
                     if let Some(other) =
@@ -173,7 +173,7 @@ impl Transfers {
 fn overlap_wait(previous: &Transfer, peer: PeerId, bytes: f64, env: &Env) -> Duration {
     let epoch = previous.epoch().filter(|_| previous.owes_quota(peer));
     let rate = epoch.and_then(|epoch| env.overlays.of(epoch).contacts().claimed_downlink(peer));
-    rate.map_or(Duration::ZERO, |rate| Duration::from_secs_f64(WIRE_COST * bytes / rate))
+    rate.map_or(Duration::ZERO, |rate| seconds(WIRE_COST * bytes / rate))
 }
 
 /// True if a block that is flowing needs all of a peer's downlink for now. It comes in bursts, and later blocks that
@@ -191,7 +191,7 @@ fn needs_link(
     let is_complete = block.fetcher().is_none();
     takes >= long
         && block.has_quota()
-        && block.age(now) < takes.mul_f64(hold).min(DEADLINE)
+        && block.age(now) < scaled(takes, hold).min(DEADLINE)
         && (is_complete || now - block.gained_at() < FLOWING)
         && !(block.has_recipe() || block.is_proposer(peer) || block.has_been_stopped_by(peer))
 }

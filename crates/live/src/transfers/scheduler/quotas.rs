@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::{pace, proposers, time_at};
 use crate::transfers::quota::{ALL_CHUNKS, Conditions, Quota};
 use crate::transfers::{Env, QuotaTuning, Transfers};
-use crate::{BlockId, Time};
+use crate::{BlockId, Time, scaled};
 
 /// The surplus of a shorter block costs a local network less than a millisecond.
 const LOCAL_QUOTA_BYTES: u64 = 50_000;
@@ -75,6 +75,6 @@ impl Transfers {
         let (members, tuning) = (&env.peers.members, self.tuning.quota);
         let slot = members.slot_duration();
         env.overlays.of(members.current_epoch()).contacts().cost().slow_downlink?;
-        Some(slot.mul_f64((1.0 - self.load.load(now, slot, tuning)).max(0.0)))
+        Some(scaled(slot, (1.0 - self.load.load(now, slot, tuning)).max(0.0)))
     }
 }

@@ -20,12 +20,12 @@ use swell_codec::Layout;
 
 use super::Tuning;
 use super::entries::{Fates, loss_share};
-use crate::Time;
 use crate::bucket::Bucket;
 use crate::egress::{WINDOW, allowance_bytes};
 use crate::overlay::CostModel;
 use crate::tunable::millis;
 use crate::wire::{FRAMING_BYTES, PieceId};
+use crate::{Time, bounded};
 
 /// One entry in this many may lie.
 const ONE_LIAR_IN: f64 = 3.0;
@@ -137,7 +137,7 @@ impl Budget {
         let safest = to_go * (self.allowance - self.margin);
         let margin = (left - safest).max(left.min(safest / SAFEST) / ONE_LIAR_IN);
         self.entries_bonus = if margin < self.margin { 0.0 } else { self.entries_bonus };
-        self.margin = margin.clamp(chunk_cost(self.layout).min(self.margin), self.margin);
+        self.margin = bounded(margin, chunk_cost(self.layout).min(self.margin), self.margin);
     }
 
     /// Every validator is an entry, so chance cannot have given liars more than a third of them.

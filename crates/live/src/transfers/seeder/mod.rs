@@ -46,7 +46,7 @@ use crate::peers::Peers;
 use crate::signal::{Service, Signal};
 use crate::tunable::{millis, tunable};
 use crate::wire::PieceId;
-use crate::{BlockId, Epoch, Incident, IndexSet, PeerId, Time};
+use crate::{BlockId, Epoch, Incident, IndexSet, PeerId, Time, seconds};
 
 tunable! {
     /// Where uplink is scarce, the first k chunks go out in about this many rounds of the lanes.
@@ -569,7 +569,7 @@ impl Seeder {
 /// How long an entry with this `uplink` takes to copy one chunk to its lane. Lanes are of one size.
 fn copy_time(layout: Layout, epoch: &Epoch, uplink: f64) -> Duration {
     let bytes = epoch.lanes().members(0).len() * layout.chunk_bytes();
-    Duration::from_secs_f64(bytes as f64 / uplink.max(1.0))
+    seconds(bytes as f64 / uplink.max(1.0))
 }
 
 impl Lane {

@@ -31,7 +31,7 @@ impl Transfer {
         }
         let checked = self.held.check(piece)?;
         if checked != Checked::Uncheckable {
-            self.on_checked(cx, peer, std::slice::from_ref(piece), checked, env);
+            self.on_checked(cx, peer, (piece, 1), checked, env);
         }
         Ok(checked)
     }
@@ -41,7 +41,7 @@ impl Transfer {
         &mut self,
         cx: &mut Cx,
         peer: PeerId,
-        pieces: &[Piece],
+        pieces: (&Piece, usize),
         new: Vec<Chunk>,
         env: &Env,
     ) -> Checked {
@@ -50,19 +50,19 @@ impl Transfer {
         checked
     }
 
-    /// Acts on good pieces of one group, kind and hop.
+    /// Acts on so many consecutive pieces of one group, which are good and held.
     fn on_checked(
         &mut self,
         cx: &mut Cx,
         peer: PeerId,
-        pieces: &[Piece],
+        (piece, count): (&Piece, usize),
         checked: Checked,
         env: &Env,
     ) {
-        let (piece, live) = (&pieces[0], self.live.as_ref());
+        let (live, ids) = (self.live.as_ref(), || piece.id.and_following(count));
         let is_from_proposer = self.is_proposer(peer);
         let is_seed = self.is_seed(peer, piece);
-        let group = self.held.group_of(piece.id).expect("a checked piece has a group");
+        let Some(group) = self.held.group_of(piece.id) else { return };
         let lane = live.map(|live| live.epoch.lanes().lane_of_group(group));
         let is_my_lane = live.is_some_and(|live| Some(live.my_lane) == lane);
         let is_from_member = live.is_some_and(|live| live.epoch.lanes().lane_of(peer) == lane);
@@ -78,7 +78,7 @@ impl Transfer {
             _ => self.turn_away(cx, peer),
         }
         if is_seed && is_my_lane {
-            self.copy_to_mates(cx, pieces, env);
+            self.copy_to_mates(cx, ids(), env);
         } else if !is_from_proposer {
             self.end_lone();
         }
@@ -87,19 +87,19 @@ impl Transfer {
             self.feeds.on_new_pieces();
             if is_my_lane {
                 self.feeds.add_to_lane(PieceId::Proof(group as u16));
-                pieces.iter().for_each(|piece| self.feeds.add_to_lane(piece.id));
+                ids().for_each(|id| self.feeds.add_to_lane(id));
             }
             if let (PieceId::Chunk(_), State::Fetching(fetcher)) = (piece.id, &mut self.state) {
                 self.gained_at = cx.now;
                 self.first_chunk_at.get_or_insert(cx.now);
-                pieces.iter().for_each(|_| fetcher.on_chunk(cx.now, peer, lane));
+                ids().for_each(|_| fetcher.on_chunk(cx.now, peer, lane));
                 let is_by_name = !fetcher.follows_lanes() && piece.hop == Hop::Relay;
                 let source = (peer, lane.filter(|_| !is_by_name));
                 cx.records.on_chunk(
                     cx.now,
                     self.id(),
                     source,
-                    pieces.len() as u32,
+                    count as u32,
                     cx.counters.received_bytes.total(),
                 );
                 if is_seed {
@@ -146,7 +146,7 @@ impl Transfer {
         }
     }
 
-    fn copy_to_mates(&mut self, cx: &mut Cx, seeds: &[Piece], env: &Env) {
+    fn copy_to_mates(&mut self, cx: &mut Cx, seeds: impl Iterator<Item = PieceId>, env: &Env) {
         self.used_at = cx.now;
         if let Some(live) = self.live.as_ref().filter(|_| !self.feeds.has_seeds()) {
             let mates = env.overlays.of(&live.epoch).contacts().of_lane(live.my_lane);
@@ -155,7 +155,7 @@ impl Transfer {
                 self.limit_feed(mate, env);
             }
         }
-        for &Piece { id, .. } in seeds {
+        for id in seeds {
             if !self.keeps_seed(id, env) {
                 self.feeds.add_seed(id);
             }

@@ -374,7 +374,13 @@ impl Transfer {
         self.record_seeds(cx, pick, 1);
         self.used_at = cx.now;
         self.announce(cx, pick.peer);
-        let bytes = self.held.get(pick.id).expect("only what is held is picked");
-        Some((pick, Piece { alias: self.alias, id: pick.id, hop: pick.hop, bytes, hashed: None }))
+        Some((pick, self.piece(pick.id, pick.hop)?))
+    }
+
+    /// A piece that has been picked. Only held pieces are, and a release build would skip any other.
+    pub fn piece(&self, id: PieceId, hop: Hop) -> Option<Piece> {
+        let bytes = self.held.get(id);
+        debug_assert!(bytes.is_some(), "only what is held is picked");
+        Some(Piece { alias: self.alias, id, hop, bytes: bytes?, hashed: None })
     }
 }

@@ -27,7 +27,7 @@ use crate::signal::{Service, Signal};
 use crate::transfers::env::Env;
 use crate::transfers::scheduler::{pace, time_at};
 use crate::wire::{Message, Piece, PieceId};
-use crate::{Epoch, Incident, IndexSet, Offence, PeerId, Time};
+use crate::{Epoch, Incident, IndexSet, Offence, PeerId, Time, seconds};
 
 /// Up to this length, the proposer's cap pays for three entries.
 pub(crate) const MAX_WHOLE_BYTES: u64 = 66_000;
@@ -124,8 +124,7 @@ impl Transfer {
             // Liars can be the nearest, so later entries are drawn by lot.
             let delay = (entries.rounds == 0).then(|| {
                 let uplink = contacts.uplink(peer).min(contacts.cost().mean_uplink).max(1.0);
-                links.rtt(peer).unwrap_or(Duration::MAX) / 2
-                    + Duration::from_secs_f64(copied_bytes / uplink)
+                links.rtt(peer).unwrap_or(Duration::MAX) / 2 + seconds(copied_bytes / uplink)
             });
             (epoch.lanes().lane_of(peer) != Some(lane), is_doubted, delay)
         });

@@ -29,7 +29,6 @@ pub enum Arrival {
 }
 
 pub enum Opened {
-    /// Its chunks are hashed.
     Run(Run),
     /// A packet with a proof, which is hashed if it is long.
     Proof(Packet),
@@ -145,12 +144,8 @@ fn collect_runs(mut frames: &[&[u8]], mut add: impl FnMut(Opened)) {
         }
         let used;
         (used, frames) = frames.split_at(taken.max(1));
-        match decoder.finish().filter(|run| run.pieces().len() >= MIN_RUN_CHUNKS) {
-            Some(mut run) => {
-                let chunks = run.pieces().iter().map(|piece| piece.bytes.clone()).collect();
-                run.take_hashes(&mut Hashed::all(chunks));
-                add(Opened::Run(run));
-            }
+        match decoder.finish().filter(|run| run.chunks().len() >= MIN_RUN_CHUNKS) {
+            Some(run) => add(Opened::Run(run.hash())),
             None => used.iter().for_each(|it| add(lone_frame(it))),
         }
     }

@@ -73,7 +73,7 @@ impl Session {
         let (Some(peer), Some(bypass)) = (self.peer(), &mut self.bypass) else { return };
         match opened {
             Opened::Run(run) => {
-                self.earn(run.pieces().len() * run.wire_bytes_each());
+                self.earn(run.chunks().len() * run.wire_bytes_each());
                 inputs.push_back(Input::Run(peer, run));
             }
             Opened::Proof(packet) => {

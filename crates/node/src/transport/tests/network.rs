@@ -324,11 +324,11 @@ impl Network {
                             packet.piece.iter_mut().for_each(|piece| piece.hashed = None);
                             heard.push(Heard::Packet(peer.index(), packet))
                         }
-                        Input::Run(peer, mut run) => {
-                            run.take_hashes(&mut std::iter::empty());
-                            heard.extend(
-                                run.into_packets().map(|it| Heard::Packet(peer.index(), it)),
-                            );
+                        Input::Run(peer, run) => {
+                            heard.extend(run.into_packets().map(|mut packet| {
+                                packet.piece.iter_mut().for_each(|piece| piece.hashed = None);
+                                Heard::Packet(peer.index(), packet)
+                            }));
                         }
                         Input::Overhead { peer, wire_bytes } => {
                             self.peer_overhead_bytes += peer.map_or(0, |_| wire_bytes as u64);

@@ -12,7 +12,7 @@ use super::{LaneMonitor, Showing, View};
 use crate::cx::Cx;
 use crate::signal::{Demand, Signal};
 use crate::transfers::downlink::REQUEST_LIFE;
-use crate::{PeerId, Time};
+use crate::{PeerId, Time, seconds};
 
 /// A provider may have had a block's header this long before its subscriber, and so before a subscription of that age.
 const HEADER_LEAD: Duration = Duration::from_millis(300);
@@ -45,8 +45,7 @@ impl LaneMonitor {
             let untried = others.filter(|&it| Some(it) != self.proposer && lane.tries(it) == 0);
             let wait = |&peer: &PeerId| {
                 let busy_s = block_bytes as f64 / contacts.uplink(peer).max(1.0);
-                view.answer_time(peer)
-                    + Duration::from_secs_f64(busy_s * cx.rng.random_range(0.0..SPREAD))
+                view.answer_time(peer) + seconds(busy_s * cx.rng.random_range(0.0..SPREAD))
             };
             let Some(peer) = untried.min_by_key(wait) else { continue };
             debug!(block = ?self.block, lane = at, source = ?lane.source, ?peer, "a lane has a substitute");
