@@ -117,7 +117,7 @@ pub enum Reason {
     FewProviders,
     /// No peer has recorded a supplied block.
     #[error(
-        "this node keeps the block, but has reached no peer to record that; check its peers, and supply it again"
+        "this node keeps the block, but no peer has recorded that; check its peers and their disks, and supply it again"
     )]
     Unrecorded,
 }
