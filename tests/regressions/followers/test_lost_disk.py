@@ -7,18 +7,11 @@ import pytest
 from rig import block, happens, require, until
 
 
-def follower_with_blocks(network):
-    """A follower on a link that takes seconds to bring it all of its blocks again."""
+def with_follower(network):
     net = network(4, "--told-slots", "--schedule", 0, hosts=True)
     follower = net.add_follower(net[:2])
     net.start(nodes=net.nodes).advance(1)
-    net.wait_ready(net.nodes)
-    roots = []
-    for slot in range(1, 21):
-        net.advance(slot)
-        roots.append(net[0].publish(slot, block(200_000)))
-    until(lambda: all(map(follower.custody, roots)), 30, "the follower lacks blocks")
-    return net, follower, roots
+    return net.wait_ready(net.nodes), follower
 
 
 def lacking_while_ready(node, roots, seconds):
@@ -31,31 +24,32 @@ def lacking_while_ready(node, roots, seconds):
     return most
 
 
-@pytest.mark.unserved
-@pytest.mark.seconds(20)
-def test_a_follower_whose_directory_is_deleted_waits_for_its_blocks(network, trigger):
-    _, follower, roots = follower_with_blocks(network)
+def assert_refills_before_it_is_ready(follower, roots, trigger):
+    """Its link takes seconds to bring it the blocks again."""
     follower.host.cap(10, 10)
     if trigger:
         follower.disk.wipe()
     assert lacking_while_ready(follower, roots, 8) == 0
     assert happens(follower.is_ready, 60)
     assert all(map(follower.custody, roots))
+
+
+@pytest.mark.unserved
+@pytest.mark.seconds(20)
+def test_a_follower_whose_directory_is_deleted_waits_for_its_blocks(network, trigger):
+    (net, follower), roots = with_follower(network), []
+    for slot in range(1, 21):
+        net.advance(slot)
+        roots.append(net[0].publish(slot, block(200_000)))
+    until(lambda: all(map(follower.custody, roots)), 30, "the follower lacks blocks")
+    assert_refills_before_it_is_ready(follower, roots, trigger)
 
 
 @pytest.mark.unserved
 @pytest.mark.seconds(20)
 def test_it_waits_for_its_supplies_too_if_an_upstream_has_them(network, trigger):
-    net = network(4, "--told-slots", hosts=True)
-    follower = net.add_follower(net[:2])
-    net.start(nodes=net.nodes).advance(1)
-    net.wait_ready(net.nodes)
+    net, follower = with_follower(network)
     blocks = [block(500_000) for _ in range(8)]
     roots = [follower.supply(data) for data in blocks]
     require([net[0].supply(data) for data in blocks] == roots)
-    follower.host.cap(10, 10)
-    if trigger:
-        follower.disk.wipe()
-    assert lacking_while_ready(follower, roots, 8) == 0
-    assert happens(follower.is_ready, 60)
-    assert all(map(follower.custody, roots))
+    assert_refills_before_it_is_ready(follower, roots, trigger)

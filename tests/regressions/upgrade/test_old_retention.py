@@ -78,6 +78,43 @@ def test_old_blocks_hold_up_no_drain_and_keep_no_new_ones(network, format_4, swe
     assert all(net[1].custody(root) for root in old)
 
 
+@pytest.mark.bug("C129")
+@pytest.mark.seconds(40)
+def test_a_validator_that_was_down_before_a_plain_upgrade_drains(network, format_3, swell, trigger):
+    """It was down for 80 slots, so it has blocks that have expired at all its peers. The retention
+    stays 100. In the control it was not down."""
+    net = on_earlier_release(network, format_3, 100)
+    publish_in(net, range(1, 61))
+    if trigger:
+        net[3].stop()
+    publish_in(net, range(61, 141))
+    if trigger:
+        net[3].start()
+    publish_in(net, range(141, 161))
+    upgrade(net, swell, 161, 100)
+    new = publish_in(net, range(162, 170))
+    walk(net, range(170, 330))
+    assert net[3].swell("drain", "--timeout", 10).returncode == 0
+    assert happens(lambda: not any(node.custody(root) for node in net for root in new), 10)
+    assert [node.slot_blocks(150).error for node in net[:3]] == ["expired"] * 3
+
+
+@pytest.mark.bug("W155")
+@pytest.mark.seconds(30)
+def test_a_retention_that_the_upgrade_raises_denies_no_deleted_block(network, format_3, swell):
+    """Nothing shows that the earlier release has deleted the block, so the slot is retained again.
+    A node may say only that it has not heard of the block."""
+    net = on_earlier_release(network, format_3, 100)
+    root = list(publish_in(net, range(1, 181)))[9]
+    require(happens(lambda: net[1].custody(root) == 0, 30), "the block was not deleted")
+    upgrade(net, swell, 181, 1000)
+    publish_in(net, range(182, 190))
+    listed = net[1].slot_blocks(10)
+    assert listed.error == "expired" or listed["unheard"] == [net[0].key]
+    read = net[1].read_stream(10, timeout_ms=2000)
+    assert (read.error or read["verdict"]) in ("missing", "expired")
+
+
 def test_an_earlier_release_refuses_a_migrated_directory(network, earlier, swell):
     net = on_earlier_release(network, earlier, 100)
     blocks = publish_in(net, range(1, 3))

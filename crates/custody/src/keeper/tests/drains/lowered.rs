@@ -304,9 +304,9 @@ fn disks_that_are_replaced_while_a_leaver_is_down_admit_it_after_a_restart() {
 
 #[test]
 fn a_leaver_is_admitted_however_little_stake_its_keepers_have() {
-    let mut net = Net::new(110, 0, long);
-    net.replace_sets(&[(0, 0..110), (20, 0..109)], false);
-    supplied(&mut net, [109]);
+    let mut net = Net::new(200, 0, long);
+    net.replace_sets(&[(0, 0..200), (20, 0..199)], false);
+    supplied(&mut net, [199]);
     lower(&mut net, only_slots_count);
     net.advance(200);
     net.run(10);
