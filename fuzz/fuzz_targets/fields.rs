@@ -5,7 +5,7 @@ use std::fmt::Debug;
 
 use bytes::Bytes;
 use swell_fuzz::bytes_of;
-use swell_protocol::wire::grants::GrantFile;
+use swell_protocol::wire::grants::{Format5GrantFile, GrantFile};
 use swell_protocol::wire::signing::TwinFrame;
 use swell_protocol::wire::{Control, Field, Spare};
 use swell_protocol::{AnyCertificate, Claim, PinRecord};
@@ -26,6 +26,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     check::<Claim>(&bytes);
     check::<PinRecord>(&bytes);
     check::<GrantFile>(&bytes);
+    check::<Format5GrantFile>(&bytes);
+    Format5GrantFile::decoded(&bytes).map(GrantFile::from).ok();
     let outline = AnyCertificate::outline(bytes.clone());
     if let Ok(certificate) = AnyCertificate::read(&mut bytes.clone()) {
         let receipts = match &certificate {

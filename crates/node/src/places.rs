@@ -1,8 +1,7 @@
-//! Names this process's socket and data directory. Only one running process can have either, so a later process
-//! with the same name shows that this one has ended, and need not wait for its lease.
+//! Names addresses, and this process's socket and data directory.
 //!
-//! A cloned host has the same addresses and inodes, so each name includes the kernel's boot id. Where
-//! that cannot be read, a name is random.
+//! A peer that sees a new process at the old one's address takes that one to have ended, unless the host's names have
+//! changed too, as when the address has moved. Cloned hosts share these names, so they only ever lengthen a wait.
 
 use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
@@ -34,22 +33,9 @@ pub fn origin(path: &Path) -> Place {
     place(&birth.unwrap_or(0).to_le_bytes())
 }
 
-/// Names this machine and its boot. Another boot of the same machine shows that all its earlier processes have ended.
-pub fn host() -> Option<(Place, Place)> {
-    Some((machine(Path::new("/sys/class"))?, place(&fs::read(BOOT_ID).ok()?)))
-}
-
-/// A clone has the same files, so only hardware counts: the board's UUID, and the network cards' own addresses.
-fn machine(classes: &Path) -> Option<Place> {
-    let cards = fs::read_dir(classes.join("net")).into_iter().flatten().flatten();
-    let cards = cards.map(|it| it.path()).filter(|card| {
-        card.join("device").exists()
-            && fs::read(card.join("addr_assign_type")).is_ok_and(|it| it.trim_ascii() == b"0")
-    });
-    let files = cards.map(|it| it.join("address")).chain([classes.join("dmi/id/product_uuid")]);
-    let mut names = Vec::from_iter(files.filter_map(|it| fs::read(it).ok()));
-    names.sort_unstable();
-    (!names.is_empty()).then(|| place(&names.concat()))
+/// The name by which both ends of a link know an address.
+pub fn of_address(address: SocketAddr) -> Place {
+    place(format!("{} {}", address.ip().to_canonical(), address.port()).as_bytes())
 }
 
 fn place(name: &[u8]) -> Place {
@@ -57,12 +43,11 @@ fn place(name: &[u8]) -> Place {
     [a, b, c, d]
 }
 
+/// Where the boot id cannot be read, a name is random.
 fn name(path: &Path, within: &str) -> Place {
-    let hash = || -> io::Result<[u8; 32]> {
+    let text = || -> io::Result<String> {
         let (boot, file) = (fs::read_to_string(BOOT_ID)?, path.metadata()?);
-        let text = format!("{boot} {} {} {within}", file.dev(), file.ino());
-        Ok(blake3::hash(text.as_bytes()).into())
+        Ok(format!("{boot} {} {} {within}", file.dev(), file.ino()))
     };
-    let [a, b, c, d, ..] = hash().unwrap_or_else(|_| random_bytes());
-    [a, b, c, d]
+    text().map_or_else(|_| place(&random_bytes()), |it| place(it.as_bytes()))
 }

@@ -32,8 +32,14 @@ pub(crate) fn is_too_long(error: &io::Error) -> bool {
 
 /// Asks the kernel whether a socket that is bound to `local_ip` can reach `remote`. Nothing is sent.
 pub(crate) fn has_route(local_ip: IpAddr, remote: SocketAddr) -> bool {
-    let destination = destination(local_ip, remote).into();
-    bind((local_ip, 0).into()).and_then(|socket| socket.connect(&destination)).is_ok()
+    source_ip(local_ip, remote).is_some()
+}
+
+/// Asks the kernel from which address such a socket would send to `remote`.
+pub(crate) fn source_ip(local_ip: IpAddr, remote: SocketAddr) -> Option<IpAddr> {
+    let socket = bind((local_ip, 0).into()).ok()?;
+    socket.connect(&destination(local_ip, remote).into()).ok()?;
+    Some(socket.local_addr().ok()?.as_socket()?.ip())
 }
 
 fn bind(address: SocketAddr) -> io::Result<socket2::Socket> {

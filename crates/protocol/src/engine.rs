@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use swell_codec::Root;
-use swell_types::wire::grants::GrantFile;
+use swell_types::wire::grants::{GrantFile, Path};
 use swell_types::wire::signing::Beacon;
 use swell_types::wire::{Packet, Run};
 use swell_types::{
@@ -85,6 +85,8 @@ pub enum Input {
     Live(live::Input),
     /// For custody.
     Custody(custody::Input),
+    /// The two ends of a validator's link, before it is announced. With none, a peer that has crashed waits for its key.
+    Path(PeerId, Path),
     /// A beacon has come from a peer, outside its link. With `None`, a connection can now carry beacons.
     Beacon(PeerId, Option<Box<Beacon>>),
     /// What the disk has of [`Output::Witnessed`]: at the start, and again after a failed read.

@@ -12,7 +12,6 @@ use swell_types::{PeerId, PublicKey, Slot, Time};
 
 use crate::Cx;
 use crate::grants::grantor::Grantor;
-use crate::grants::votes::VOTE_NONCE;
 use crate::records::Records;
 use crate::slots::is_guessed;
 
@@ -49,8 +48,6 @@ pub(crate) struct Witness {
     pub missed: Option<Slot>,
     /// From this time on, a twin may have been the witness. That goes into `missed` once this process is active again.
     pub replaced_at: Option<Time>,
-    /// The peers that have asked for a vote in a told slot, and that slot.
-    voted_in: BTreeMap<PeerId, Slot>,
     /// By asker and witness.
     relayed: BTreeMap<(PeerId, PeerId), Question>,
     /// When each key's present run of links began, and when one was last live.
@@ -70,9 +67,6 @@ impl Witness {
 
     /// Answers a linked validator's question about its own key.
     pub fn on_ask(&mut self, cx: &mut Cx, peer: PeerId, nonce: [u8; 16]) {
-        if nonce == VOTE_NONCE && !cx.members.follows_clock() {
-            self.voted_in.insert(peer, cx.members.slot());
-        }
         let terms = self.grantor.on_ask(cx, peer, nonce);
         self.grantor.pass_release(cx, peer);
         if let Some(terms) = terms {
@@ -84,38 +78,14 @@ impl Witness {
     /// Answers the questions that have waited for the disk.
     pub fn answer_due(&mut self, cx: &mut Cx) {
         for (peer, nonce) in self.grantor.take_due(cx.now) {
-            self.answer_now(cx, peer, nonce);
+            let terms = self.grantor.terms(cx, peer);
+            self.answer(cx, peer, nonce, terms);
         }
         self.grantor.save(cx);
     }
 
-    fn answer_now(&mut self, cx: &mut Cx, peer: PeerId, nonce: [u8; 16]) {
-        if let Some(terms) = self.grantor.terms(cx, peer) {
-            self.answer(cx, peer, nonce, terms);
-        }
-    }
-
-    /// Votes once more in a new slot, since the asker may have been told of it first.
-    pub fn on_chain(&mut self, cx: &mut Cx) {
-        let passed = self.voted_in.extract_if(.., |_, slot| *slot != cx.members.slot());
-        for (peer, _) in Vec::from_iter(passed) {
-            self.answer_now(cx, peer, VOTE_NONCE);
-        }
-    }
-
-    fn answer(&mut self, cx: &mut Cx, peer: PeerId, nonce: [u8; 16], terms: Terms) {
-        // A grant makes the asker ready, so its vote must not begin in a later slot.
-        let is_told = !cx.members.follows_clock() && !is_guessed(cx.members);
-        if is_told
-            && matches!(terms, Terms::Granted { .. })
-            && self.grantor.begin_vote(peer)
-            && nonce != VOTE_NONCE
-        {
-            self.answer(cx, peer, VOTE_NONCE, terms);
-        }
-        // Before its restart, this node may have given a twin later slots than the one that it guesses.
-        let is_too_early = nonce == VOTE_NONCE && is_guessed(cx.members);
-        if let Some(subject) = cx.members.key_of(peer).filter(|_| !is_too_early) {
+    fn answer(&self, cx: &mut Cx, peer: PeerId, nonce: [u8; 16], terms: Terms) {
+        if let Some(subject) = cx.members.key_of(peer) {
             let testimony = self.testify(cx, subject, nonce);
             let answer = match self.recent_gap(cx) {
                 Some(missed) => Signing::GapAnswer { testimony, missed },
@@ -168,11 +138,6 @@ impl Witness {
             && !self.has_unread_custody
             && !self.may_follow_twin
             && self.replaced_at.is_none_or(|at| cx.now < at)
-    }
-
-    /// True if no twin can have been the witness in a slot that an asker can still sign.
-    pub fn has_no_gap(&self, cx: &Cx) -> bool {
-        self.is_complete(cx) && self.recent_gap(cx).is_none()
     }
 
     /// The last slot that was missed, if an asker can still sign it. An answer counts only at an asker that is

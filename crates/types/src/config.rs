@@ -58,16 +58,14 @@ pub struct Config {
     pub earliest_slot: Option<Slot>,
     /// Whether an earlier process has run on this disk.
     pub has_run: bool,
-    /// This process's socket. By default it is like no other process's.
+    /// The host's name for this process's socket, which a clone may share. By default it is like no other process's.
     pub socket: Place,
-    /// This process's data directory, likewise.
+    /// The host's name for this process's data directory, likewise.
     pub directory: Place,
     /// That directory, by a name that outlasts a reboot. By default every directory has the same.
     pub origin: Place,
     /// The signing guard's file, likewise.
     pub guard: Place,
-    /// This machine and its present boot, if the machine has a name that its clones lack.
-    pub host: Option<(Place, Place)>,
     /// True if a validator set that has begun, even one that has expired, has another validator.
     pub has_had_peers: bool,
     /// The first slot and the fingerprint of each validator set that this disk knows to be withdrawn.
@@ -108,7 +106,6 @@ impl Config {
             directory: place,
             origin: Place::default(),
             guard: Place::default(),
-            host: None,
             has_had_peers: false,
             withdrawn_sets: Vec::new(),
             upstreams: Vec::new(),

@@ -112,6 +112,11 @@ pub enum Hindrance {
     /// Peers wait for the end of another process's grant.
     #[error("another process has had this key; peers pass it on 22 s after they last heard that")]
     KeyIsHeld,
+    /// The peers that are linked cannot grant the key.
+    #[error(
+        "too few peers grant this key, since their twins may be running or their disks fail; see their status"
+    )]
+    PeersInDoubt,
     /// An earlier process may have signed the coming turn.
     #[error(
         "an earlier process may have signed this node's next turn, so it waits for a later one"

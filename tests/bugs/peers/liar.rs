@@ -1246,9 +1246,9 @@ fn fuzz(g: &mut Gang, a: &[String]) {
                             message: Repair::Page { items: Items::Blocks { headers: h, .. }, .. },
                         } => headers.extend(h.0.iter().map(|it| it.0)),
                         Control::Repair { message: Repair::Offer { nonce, .. } }
-                        | Control::Signing { message: Signing::Ask { nonce } } => {
-                            nonces.push(*nonce);
-                            processes.push(Holder::of_nonce(*nonce))
+                        | Control::Signing { message: Signing::Ask { nonce } } => nonces.push(*nonce),
+                        Control::Signing { message: Signing::Claim { claim } } => {
+                            processes.push(claim.holder)
                         }
                         _ => {}
                     }
@@ -1441,7 +1441,6 @@ fn fuzz(g: &mut Gang, a: &[String]) {
                         Reply::Have,
                         Reply::Part { chunks: num() as u32 },
                         Reply::Fetching,
-                        Reply::Expired,
                         Reply::NotFound,
                         Reply::Unsure
                     ],
@@ -1480,7 +1479,7 @@ fn fuzz(g: &mut Gang, a: &[String]) {
             lost_in: some_slot(),
         };
         let rival =
-            || any![Rival::None, Rival::Replaced, Rival::Stopped, Rival::Votes, Rival::Lease];
+            || any![Rival::None, Rival::Replaced, Rival::Stopped, Rival::Lease];
         let past = || Past {
             released: List((0..below(9)).map(|_| holder().process).collect()),
             held_in: some_slot(),
@@ -1495,51 +1494,26 @@ fn fuzz(g: &mut Gang, a: &[String]) {
                 rival: rival(),
             });
             let offer = grants::Offer { predecessor, taken: taken(), rival: rival() };
-            let granted = Terms::Granted { offer, has_twin: flip(), is_renewal: flip() };
-            let held = Terms::Held { holder: holder(), left_in: slot() };
-            let terms = any![granted, granted, held, Terms::Unsaved, Terms::Spare, Terms::InDoubt];
+            let granted = Terms::Granted { offer };
+            let held = Terms::Held { process: holder().process, left_in: slot(), is_guarded: flip() };
+            let terms = any![granted, granted, held, Terms::Unsaved, Terms::Unclaimed, Terms::Guarded, Terms::InDoubt];
             control(Signing::Terms { terms })
         };
         let claim = || Claim {
             holder: holder(),
             slot: slot(),
             is_slot_known: flip(),
-            role: any![Role::New, Role::Spare, Role::Active, Role::Sole, Role::Retired],
-            ancestors: List((0..below(17)).map(|_| (holder().process, flip())).collect()),
+            address: flip().then_some([0; 4]),
+            intent: any![Intent::None, Intent::Unguarded, Intent::Promoted],
+            ancestors: List((0..below(17)).map(|_| (holder().process, any![Fate::Unknown, Fate::Unlocked, Fate::Stopped])).collect()),
             is_copy: flip(),
             past: past(),
-            needs_votes: flip(),
-            last_used: some_slot(),
-            twin: flip().then(|| {
-                (holder().process, any![Lease::Kept, Lease::Used, Lease::Unused, Lease::Ended])
-            }),
-            had_twin: flip(),
+            has_twin: flip(),
+            is_renewal: flip(),
             has_won: flip(),
         };
-        let passed = |proposer, slot| {
-            let slots = Slots::only(slot).join(slots());
-            let signature = key.sign(&Turn::signed_bytes(&chain, slots));
-            let turn = any![
-                Turn::Unknown,
-                Turn::Taken { header: Box::new(header()) },
-                if proposer == key.public() && slots.contains(slot) {
-                    Turn::Unused { slots, signature }
-                } else {
-                    Turn::Unknown
-                }
-            ];
-            control(Lookup::Passed { proposer, slot, turn })
-        };
-        let coverage = || Coverage {
-            unheard: slots(),
-            unproven: slots(),
-            slot: slot(),
-            emptied_in: some_slot(),
-            deleted_before: slot(),
-            owed_from: some_slot(),
-            signer_from: some_slot(),
-            is_outside: flip(),
-        };
+        let coverage =
+            || Coverage { is_caught_up: flip(), deleted_before: slot(), is_outside: flip() };
         let mut out = Vec::new();
         let mut feeds = Vec::new();
         for (v, q) in questions {
@@ -1578,9 +1552,6 @@ fn fuzz(g: &mut Gang, a: &[String]) {
                             None => Signing::Answer { testimony },
                             Some(missed) => Signing::GapAnswer { testimony, missed },
                         })
-                    }
-                    Ok(Control::Lookup { message: Lookup::AskPassed { proposer, slot } }) => {
-                        passed(proposer, slot)
                     }
                     Ok(Control::Repair { message: Repair::AskMember }) => {
                         control(Repair::Member { slot: slot() })
@@ -1796,8 +1767,7 @@ fn fuzz(g: &mut Gang, a: &[String]) {
                                 Scope::Local,
                                 Scope::BehindNat,
                                 Scope::Links,
-                                Scope::Quorum,
-                                Scope::Network { hops: num() as u8, is_urgent: flip() }
+                                Scope::Network { hops: num() as u8 }
                             ],
                         },
                     }),
@@ -1887,21 +1857,20 @@ fn fuzz(g: &mut Gang, a: &[String]) {
                         continue;
                     }
                     56 => control(Signing::Claim { claim: claim() }),
-                    57 => control(Signing::Ask { nonce: holder().nonce([below(256) as u8; 16]) }),
+                    57 => control(Signing::Ask { nonce: [below(256) as u8; 16] }),
                     58 => {
-                        let release = Release::sign(&chain, &key, past());
+                        let release = Release::sign(&chain, &key, past(), None);
                         any![
                             control(Signing::Release { release: release.clone() }),
                             control(Signing::Recall),
                             control(Signing::Kept),
+                            control(Signing::Withdraw),
+                            control(Signing::Confirm { slot: slot() }),
+                            control(Signing::Confirmed { slot: slot(), millis: num() }),
                             terms()
                         ]
                     }
-                    59 => any![
-                        control(Lookup::AskPassed { proposer: some_key(), slot: slot() }),
-                        passed(key.public(), slot())
-                    ],
-                    60 => control(any![
+                    59 | 60 => control(any![
                         Lookup::PastSets {
                             first_slots: List((0..below(40)).map(|_| slot()).collect())
                         },
@@ -1928,8 +1897,6 @@ fn fuzz(g: &mut Gang, a: &[String]) {
                         Repair::Member { slot: slot() },
                         Repair::Prolonged { slots: slots() },
                         Repair::Part { nonce: recent!(nonces), root: root(), chunks: set() },
-                        Repair::AskSurvey { nonce: num() },
-                        Repair::Surveyed { nonce: num(), headers: List(vec![header()]) },
                         Repair::Challenge { root: root(), chunks: set() },
                         Repair::Shown { root: root(), digest: [0; 32] },
                         Repair::CompareVia {

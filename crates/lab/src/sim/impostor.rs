@@ -60,8 +60,13 @@ impl Impostor {
         kept.truncate(KEPT - 1);
         kept.push_front(beacon);
         let winner = Presence {
-            lease: swell_protocol::wire::grants::Lease::Unused,
-            sent: Moment { process: [0; 16], ..sent },
+            revision: u64::MAX,
+            service: swell_protocol::wire::signing::Service::Blocks,
+            released: None,
+            ticket: None,
+            successor: None,
+            is_last: false,
+            sent: Moment { process: [0; 8], ..sent },
             rank: Rank::Active,
             echo: Some(sent),
         };

@@ -170,6 +170,13 @@ impl Machine {
         let transport = Transport::new(self.me, stage.is_exact, now);
         let mut process = Process::new(self.me, engine, transport, items, clock, slot);
         process.announce_epochs(now, stage);
+        // Every validator has one address, and NAT shows its peers another than its own.
+        let seen = |index: usize| [u8::from(stage.plan.validators[index].behind_nat); 4];
+        for peer in (0..stage.plan.validators.len()).filter(|&it| !stage.plan.is_follower(it)) {
+            let path = swell_protocol::wire::grants::Path { local: [0; 4], remote: seen(peer) };
+            process
+                .tell(now, swell_protocol::Input::Path(swell_protocol::PeerId(peer as u32), path));
+        }
         restored.into_iter().for_each(|input| process.tell(now, input));
         process.is_repairing = disk != DiskState::Kept || self.was_repairing;
         process.feign_twins(now, stage);

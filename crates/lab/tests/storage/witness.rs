@@ -6,7 +6,7 @@ use swell_lab::disk::{FaultyDisk, MemoryDisk, Unsynced};
 use swell_protocol::Header;
 use swell_protocol::signing::GrantNews;
 use swell_protocol::wire::List;
-use swell_protocol::wire::grants::GrantFile;
+use swell_protocol::wire::grants::{Ancestor, GrantFile};
 use swell_store::Directory;
 
 use crate::{Block, Store, chain, key, open};
@@ -40,13 +40,8 @@ fn a_power_cut_in_a_write_leaves_the_traces_before_it() {
 #[test]
 fn grants_that_were_called_saved_outlast_any_two_power_cuts() {
     let file = |number| GrantFile {
-        processes: List(vec![([number; 8], [0; 4])]),
-        has_twin: false,
-        unheard: 0,
-        origin: [0; 4],
-        is_final: false,
-        grants: List(Vec::new()),
-        annex: Default::default(),
+        processes: List(vec![Ancestor { process: [number; 8], directory: None }]),
+        ..GrantFile::default()
     };
     for (cuts, seed) in (0..64).flat_map(|it| (0..4).map(move |seed| ([it / 8, it % 8], seed))) {
         let (medium, mut saved) = (MemoryDisk::default(), 0);
@@ -54,7 +49,7 @@ fn grants_that_were_called_saved_outlast_any_two_power_cuts() {
             let disk = FaultyDisk::new(Arc::new(medium.clone()), Unsynced::Torn(seed));
             let store = open(&disk);
             let Some(GrantNews::Read(found)) = store.heard().grants.take() else { panic!() };
-            assert!(found.map_or(0, |it| it.processes.0[0].0[0]) >= saved, "{cuts:?}");
+            assert!(found.map_or(0, |it| it.processes.0[0].process[0]) >= saved, "{cuts:?}");
             disk.cut_power_after(changes);
             store.note_grants(file(number));
             store.write();

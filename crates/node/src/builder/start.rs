@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use swell_protocol::custody::{self, DiskNews};
 use swell_protocol::signing::GrantNews;
-use swell_protocol::wire::grants::Role;
 use swell_protocol::{Calendar, Config, Epoch, Input, Slot, Swarm, Tuning};
 use swell_store::{Disk, OpenError, Options, Store};
 use tokio::sync::watch;
@@ -50,7 +49,6 @@ impl Builder {
         config.socket = places::of_socket(local_addr);
         config.origin = places::origin(&self.data_dir);
         config.guard = places::origin(&self.data_dir.join("guard"));
-        config.host = places::host();
         config.directory = places::of_directory(&self.data_dir);
         let settings = Settings::of(&config, self.genesis_unix_ms);
         let clients = Clients::new(calendar);
@@ -180,12 +178,7 @@ fn signed_slots(news: &[Input]) -> BTreeSet<Slot> {
 /// True if the directory is a copy, or a twin may have had the key since its last process.
 fn is_outdated(news: &[Input], config: &Config) -> bool {
     news.iter().any(|input| {
-        let Input::Grants(GrantNews::Read(Some(file))) = input else { return false };
-        let role = file.annex.0.as_ref().map(|annex| annex.role);
-        file.origin != config.origin
-            || file.annex.0.as_ref().is_some_and(|annex| annex.guard != config.guard)
-            || matches!(role, Some(Role::Spare | Role::Retired))
-            || (file.has_twin && role == Some(Role::Active))
+        matches!(input, Input::Grants(GrantNews::Read(Some(file))) if file.is_outdated(config))
     })
 }
 
@@ -254,26 +247,24 @@ fn open_store(
 #[cfg(test)]
 mod tests {
     use swell_protocol::fixture::*;
-    use swell_protocol::wire::grants::{Annex, GrantFile, Trailing};
+    use swell_protocol::wire::grants::{GrantFile, TwinMark};
 
     use super::*;
 
     #[test]
     fn a_disk_is_outdated_if_it_is_a_copy_or_a_twin_may_have_had_its_key() {
         let mut config = config(ME);
-        let judge_with = |config: &Config, (origin, role, has_twin)| {
-            let (processes, unheard, is_final, grants) = Default::default();
-            let annex = Trailing(Some(Annex { role, ..Annex::default() }));
-            let file = GrantFile { origin, processes, unheard, has_twin, is_final, grants, annex };
+        let judge_with = |config: &Config, (origin, twin)| {
+            let file = GrantFile { origin, guard: Some([0; 4]), twin, ..GrantFile::default() };
             is_outdated(&[Input::Grants(GrantNews::Read(Some(file.into())))], config)
         };
         let judge = |file| judge_with(&config, file);
         let (own, other) = (config.origin, places::origin(".".as_ref()));
-        assert_eq!([(own, Role::Active, false), (own, Role::Sole, true)].map(judge), [false; 2]);
-        let twinned = [Role::Active, Role::Spare, Role::Retired].map(|role| (own, role, true));
-        assert_eq!(twinned.map(judge), [true; 3], "a twin may have taken over");
-        assert!(judge((other, Role::Active, false)));
+        assert!(!judge((own, TwinMark::None)));
+        let twinned = [TwinMark::Met, TwinMark::Ended].map(|twin| (own, twin));
+        assert_eq!(twinned.map(judge), [true; 2], "a twin may have taken over");
+        assert!(judge((other, TwinMark::None)));
         config.guard = other;
-        assert!(judge_with(&config, (own, Role::Active, false)), "its files are copies");
+        assert!(judge_with(&config, (own, TwinMark::None)), "its files are copies");
     }
 }

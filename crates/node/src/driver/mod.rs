@@ -266,6 +266,7 @@ impl Host for Driver {
         beacon
             .or_else(|| self.transport.refusals.pop_first().map(refused))
             .or_else(|| self.transport.poll_spare().map(spare))
+            .or_else(|| self.transport.poll_path().map(|(peer, path)| Input::Path(peer, path)))
             .or_else(|| self.transport.poll_input().map(Input::Live))
     }
 

@@ -202,6 +202,7 @@ impl Transport {
         self.by_peer.insert(peer, handle);
         self.dials.retain(|dial| dial.peer != peer);
         self.unreached.remove(&peer);
+        self.note_path(handle, peer);
         self.inputs.push_back(Input::Connected { peer, packet_bytes, version: VERSION });
     }
 

@@ -2,7 +2,7 @@
 //!
 //! A key has one link, and the process that has it keeps it for as long as it answers. A connection from
 //! another address is *set aside*: the protocol does not see it, and it carries only [`TwinFrame`]s and
-//! [`Spare`] messages. This node passes beacons between the two processes, which then decide for themselves which one signs.
+//! [`Spare`] messages. This node passes beacons between the two processes, which then decide for themselves which one has the links.
 //!
 //! A process on standby sets all its own connections aside, and keeps a few to hear its twin through. It
 //! neither dials nor answers dials, so it takes no link from the active process.
@@ -13,6 +13,7 @@ use std::time::Duration;
 use quinn_proto::ConnectionHandle;
 use swell_protocol::live::Input;
 use swell_protocol::signing::{BEACON_GAP, TAKEOVER_SILENCE};
+use swell_protocol::wire::grants::Path;
 use swell_protocol::wire::signing::{Beacon, Rank, TwinFrame};
 use swell_protocol::wire::{Field, Spare};
 use swell_protocol::{FollowerId, PeerId, Time};
@@ -20,6 +21,8 @@ use swell_protocol::{FollowerId, PeerId, Time};
 use super::session::Stage;
 use super::{DONE, REPLACED, Transport};
 use crate::clock::Now;
+use crate::places;
+use crate::socket::source_ip;
 
 /// At most this many connections of one key are set aside. A further one replaces the oldest.
 const MAX_ASIDE: usize = 3;
@@ -29,6 +32,8 @@ const RELAYS: usize = 4;
 const STANDBY_GAP: Duration = Duration::from_millis(750);
 /// A link is taken over only if at least this many frames went unanswered, since a few may be lost.
 const MIN_UNANSWERED: u32 = 4;
+/// A process with its shared guard's lease needs only so many, and so long a silence. A mistake costs its twin a dial.
+const LEASED_TAKEOVER: (u32, Duration) = (2, Duration::from_millis(400));
 
 #[derive(Default)]
 pub struct Twins {
@@ -37,6 +42,8 @@ pub struct Twins {
     aside: Vec<Aside>,
     /// For the signer: a peer's request for a beacon, or a beacon that the peer has relayed.
     heard: VecDeque<(PeerId, Option<Box<Beacon>>)>,
+    /// For the signer: the two ends of each new link.
+    paths: VecDeque<(PeerId, Path)>,
     /// For custody.
     messages: VecDeque<(PeerId, Box<Spare>)>,
 }
@@ -53,6 +60,8 @@ struct Aside {
 enum Role {
     /// The other end wants its key's link.
     Waiting,
+    /// It wants that, and has its shared guard's lease.
+    Leased,
     /// The other end is on standby.
     Spare,
     /// This process is on standby, and has not heard its twin through this connection.
@@ -89,6 +98,27 @@ impl Transport {
         self.twins.heard.pop_front()
     }
 
+    /// The two ends of the next new link, for the signer. It must have them before the link is announced.
+    pub fn poll_path(&mut self) -> Option<(PeerId, Path)> {
+        self.twins.paths.pop_front()
+    }
+
+    /// Notes the two ends of a connection that becomes a validator's link.
+    pub(super) fn note_path(&mut self, handle: ConnectionHandle, peer: PeerId) {
+        let Some(session) =
+            self.sessions[handle.0].as_ref().filter(|_| FollowerId::of(peer).is_none())
+        else {
+            return;
+        };
+        let (mut local, remote) = (self.wire.socket().local_addr(), session.remote());
+        if local.ip().is_unspecified() {
+            let ip = session.connection.local_ip().or_else(|| source_ip(local.ip(), remote));
+            local.set_ip(ip.unwrap_or(local.ip()));
+        }
+        let [local, remote] = [local, remote].map(places::of_address);
+        self.twins.paths.push_back((peer, Path { local, remote }));
+    }
+
     /// Sends this process's beacon to a peer.
     pub fn send_beacon(&mut self, now: Now, peer: PeerId, beacon: Beacon) {
         let handles = match self.twins.is_standby {
@@ -108,7 +138,7 @@ impl Transport {
         let is_addressed = |aside: &Aside| match aside.role {
             Role::Spare => to.is_none_or(|peer| peer == aside.peer),
             Role::Idle | Role::Relay => to == Some(aside.peer),
-            Role::Waiting => false,
+            Role::Waiting | Role::Leased => false,
         };
         for handle in self.twins.handles(is_addressed) {
             if let Some(session) = &mut self.sessions[handle.0] {
@@ -210,7 +240,8 @@ impl Transport {
                         self.demote(now, handle, peer, Role::Spare);
                     }
                     Rank::Standby => self.twins.set_role(handle, Role::Spare),
-                    Rank::Starting | Rank::Returning | Rank::Active => {}
+                    Rank::Leased => self.twins.set_role(handle, Role::Leased),
+                    _ => {}
                 }
             }
         }
@@ -220,15 +251,16 @@ impl Transport {
     pub(super) fn tend_twins(&mut self, now: Now) {
         while let Some(aside) = self.twins.aside.iter_mut().find(|aside| aside.due <= now.time) {
             let Aside { handle, peer, role, .. } = *aside;
-            aside.due = now.time + if role == Role::Waiting { BEACON_GAP } else { STANDBY_GAP };
+            let is_waiting = matches!(role, Role::Waiting | Role::Leased);
+            aside.due = now.time + if is_waiting { BEACON_GAP } else { STANDBY_GAP };
             match role {
                 Role::Spare => {}
-                Role::Waiting if self.is_link_free(now.time, peer) => {
+                Role::Waiting | Role::Leased if self.is_link_free(now.time, peer, role) => {
                     self.twins.forget(handle);
                     self.sessions[handle.0].iter_mut().for_each(|session| session.settle(peer));
                     self.link(now, handle, peer);
                 }
-                Role::Waiting => {
+                Role::Waiting | Role::Leased => {
                     let both = self.by_peer.get(&peer).copied().into_iter().chain([handle]);
                     self.send_twin_frame(now, both.collect(), &TwinFrame::Prompt);
                 }
@@ -240,12 +272,16 @@ impl Transport {
         }
     }
 
-    fn is_link_free(&self, now: Time, peer: PeerId) -> bool {
+    fn is_link_free(&self, now: Time, peer: PeerId, role: Role) -> bool {
+        let (least, silence) = match role {
+            Role::Leased => LEASED_TAKEOVER,
+            _ => (MIN_UNANSWERED, TAKEOVER_SILENCE),
+        };
         let link = self.by_peer.get(&peer).and_then(|handle| self.sessions[handle.0].as_ref());
         link.is_none_or(|session| {
             let (frames, since) = session.unanswered;
             matches!(session.stage, Stage::Dialling(..))
-                || (frames >= MIN_UNANSWERED && now - since >= TAKEOVER_SILENCE)
+                || (frames >= least && now - since >= silence)
         })
     }
 

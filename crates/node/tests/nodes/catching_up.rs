@@ -80,7 +80,8 @@ async fn a_publish_waits_four_seconds_for_a_node_to_catch_up_and_may_be_made_aga
     let refusal = first.publish(0, block(1, 1000)).await.err();
     let wait = began.elapsed();
     tokio::time::resume();
-    assert!(matches!(refusal, Some(Error::Refused(PublishError::CatchingUp))), "{refusal:?}");
+    let no_quorum = PublishError::Hindered(swell_protocol::Hindrance::NoQuorum);
+    assert!(matches!(&refusal, Some(Error::Refused(it)) if *it == no_quorum), "{refusal:?}");
     assert!((4000..4100).contains(&wait.as_millis()), "{wait:?}");
     let _others = [1, 2].map(|index| cluster.builder(index).start().unwrap());
     eventually(async || first.publish(0, block(2, 1000)).await.is_ok()).await;

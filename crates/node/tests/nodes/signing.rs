@@ -134,7 +134,8 @@ async fn the_last_of_several_validators_does_not_sign_the_slot_in_which_it_start
     let builder = builder.slot_duration(Duration::from_millis(SLOT_MS));
     let node = builder.genesis_unix_ms(swell_node::unix_ms() - 500 * SLOT_MS).start().unwrap();
     let refused = node.publish(500, block(1, 1000)).await.map(drop);
-    assert!(matches!(refused, Err(Error::Refused(PublishError::CatchingUp))), "{refused:?}");
+    let taken = PublishError::Hindered(swell_protocol::Hindrance::TurnIsTaken);
+    assert!(matches!(&refused, Err(Error::Refused(it)) if *it == taken), "{refused:?}");
 }
 
 #[tokio::test]

@@ -1,6 +1,6 @@
 //! What a driver asks about the right to sign.
 
-use swell_types::{Hindrance, SigningRole};
+use swell_types::{Hindrance, SigningRole, Slot};
 
 use super::Swarm;
 
@@ -13,6 +13,11 @@ impl Swarm {
     /// Why this validator does not sign its turns at present. A follower has no turns, and no hindrance.
     pub fn hindrance(&self) -> Option<Hindrance> {
         self.signer.hindrance(self.now, self.live.members())
+    }
+
+    /// The latest slot that this key is known to have signed, by this disk or by peers' evidence.
+    pub fn last_signed(&self) -> Option<Slot> {
+        self.signer.last_signed(self.live.members())
     }
 
     /// True if this process should take or renew its shared guard's lease: it hears its peers, or has none.

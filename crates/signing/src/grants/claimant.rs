@@ -1,62 +1,48 @@
-//! What this process tells the validators that it asks for its key.
+//! What this process and its disk are to their key, and what it tells the validators that it asks for that key.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use swell_types::wire::List;
 use swell_types::wire::grants::{
-    Claim, GrantFile, Holder, Lease, MAX_ANCESTORS, MAX_RELEASED, Past, Place, ProcessId, Role,
-    Taken,
+    Claim, GrantFile, Holder, Intent, MAX_RELEASED, Past, Path, ProcessId, Role, Taken, Ticket,
+    TwinMark,
 };
-use swell_types::{Config, Membership, PeerId, Slot, Time};
+use swell_types::wire::repair::Slots;
+use swell_types::{Config, GuardMode, Membership, PeerId, Slot};
 
-use super::passed::Passed;
+use super::lineage::{Disk, Lineage};
 use super::taken;
-use crate::slots::is_guessed;
+use crate::shared::SharedGuard;
+use crate::slots::{is_false, is_guessed};
 
 /// It changes whenever the disk must be told of the claimant.
 pub(crate) type Version =
-    (ProcessId, usize, u8, bool, Role, Taken, Option<ProcessId>, Option<u32>, u64);
+    (ProcessId, usize, u8, TwinMark, Role, Taken, Option<ProcessId>, Option<u32>);
 
 #[derive(Clone, Debug)]
 pub(crate) struct Claimant {
     pub holder: Holder,
-    directory: Place,
-    pub origin: Place,
-    pub guard: Place,
-    pub host: Option<(Place, Place)>,
+    pub lineage: Lineage,
     pub role: Role,
-    /// This process never signs what its past has taken.
+    pub twin: TwinMark,
+    mode: GuardMode,
+    pub shared: SharedGuard,
+    /// The slots that earlier holders may have signed, and which processes that accounts for.
     pub past: Past,
-    /// Nor does it sign these.
-    pub passed: Passed,
+    /// Slots for which this key has told peers that it has no block. Signing one would contradict that.
+    unused: Vec<Slots>,
     /// The first told slot for which this process has had the key.
     first_held_in: Option<Slot>,
-    /// The earlier processes of this disk, newest first. The guard has what they signed, so this one is their *heir*.
-    ancestors: Vec<(ProcessId, Place)>,
-    /// So many of the last processes, this one included, have had no answer.
-    pub unheard: u8,
-    /// True if the disk is a copy. It inherits nothing, since the original may have gone on.
-    pub is_copy: bool,
-    /// True if the disk is a copy, or has been used and has never had the key.
-    pub is_unproven: bool,
-    /// The original's processes, if they had stopped before the copy was made.
-    copied: Vec<ProcessId>,
-    /// True if it has ever had an ancestor.
-    is_heir: bool,
-    /// True once this process has proof of a living twin.
-    pub needs_votes: bool,
-    /// The last twin to say that it needs votes too.
-    pub twin: Option<(ProcessId, Lease)>,
-    /// The holder whose lease this process waits out, and when it first heard of that.
-    awaited: Option<(Holder, Time)>,
-    /// Such a holder, once a twin has answered from its socket.
-    ended: Option<ProcessId>,
-    /// True while a twin of this disk's last process may have signed the current slot.
-    pub had_twin: bool,
     /// The last slot that this process or an ancestor has begun to sign.
     pub last_used: Option<Slot>,
-    /// The links that have had the present claim.
-    told: BTreeSet<PeerId>,
+    /// The two ends of each peer's latest link.
+    pub paths: BTreeMap<PeerId, Path>,
+    /// True while this process has a quorum's grants, or hears its twin stand by.
+    pub is_unopposed: bool,
+    /// True once this process has asked anybody for the key under its present name.
+    has_claimed: bool,
+    /// What each link has been told of this process's intent.
+    told: BTreeMap<PeerId, Intent>,
     /// The links that have had no answer since their last question.
     open: BTreeSet<PeerId>,
 }
@@ -65,99 +51,133 @@ impl Claimant {
     pub fn new(process: ProcessId, config: &Config) -> Self {
         Self {
             holder: Holder { process, socket: config.socket },
-            directory: config.directory,
-            origin: config.origin,
-            guard: config.guard,
-            host: config.host,
+            lineage: Lineage::new(config),
             role: Role::New,
+            twin: TwinMark::None,
+            mode: config.guard_mode,
+            shared: SharedGuard::default(),
             past: Past::default(),
-            passed: Passed::default(),
+            unused: Vec::new(),
             first_held_in: None,
-            copied: Vec::new(),
-            ancestors: Vec::new(),
-            unheard: 1,
-            is_copy: false,
-            is_unproven: false,
-            is_heir: false,
-            needs_votes: false,
-            twin: None,
-            awaited: None,
-            ended: None,
-            had_twin: false,
             last_used: config.last_signed,
-            told: BTreeSet::new(),
+            paths: BTreeMap::new(),
+            is_unopposed: false,
+            has_claimed: false,
+            told: BTreeMap::new(),
             open: BTreeSet::new(),
         }
     }
 
     /// Takes the disk's file, unless this process has written that.
-    pub fn on_read(&mut self, file: &GrantFile) {
-        if file.processes.0.iter().any(|it| it.0 == self.holder.process) {
+    pub fn on_read(&mut self, file: &GrantFile, config: &Config) {
+        if file.processes.0.iter().any(|it| it.process == self.holder.process) {
             return;
         }
-        let annex = file.annex.0.as_ref();
-        (self.ancestors, self.had_twin) = (file.processes.0.clone(), file.has_twin);
-        self.is_heir = true;
-        let passed = annex.and_then(|it| it.passed.0.as_ref());
-        passed.iter().flat_map(|it| &it.0).for_each(|&slots| self.passed.add(slots));
+        self.lineage = Lineage::read(file, config);
+        self.unused.clone_from(&file.unused.0);
         self.told.clear();
-        let hosts = annex.and_then(|it| it.host).zip(self.host);
-        let has_rebooted = hosts.is_some_and(|(then, now)| then.0 == now.0 && then.1 != now.1);
-        let ended_in =
-            self.ancestors.first().map(|it| it.1).filter(|_| file.is_final || has_rebooted);
-        for (_, directory) in self.ancestors.iter_mut().filter(|it| Some(it.1) == ended_in) {
-            *directory = self.directory;
+        let is_copy = file.is_copy(config);
+        let taken = Past { taken: file.past.taken, ..Past::default() };
+        self.learn(if is_copy { &taken } else { &file.past });
+        // A copy has had no key, but what bars the original from asking for it bars the copy too.
+        let is_barred = matches!(file.role, Role::Spare { .. } | Role::Guarded);
+        if self.role == Role::New && (is_barred || !is_copy) {
+            self.role = file.role;
         }
-        self.is_copy = file.origin != self.origin || annex.is_some_and(|it| it.guard != self.guard);
-        if self.is_copy {
-            self.copied = self.ended_ancestors().filter(|_| file.is_final).collect();
-            self.ancestors.clear();
-            self.learn(&Past {
-                taken: annex.map(|it| it.past.taken).unwrap_or_default(),
-                ..Past::default()
-            });
-        } else if let Some(annex) = annex {
-            self.role = if self.role == Role::New { annex.role } else { self.role };
-            self.learn(&annex.past);
-        } else {
-            self.role = Role::Active;
+        if self.twin == TwinMark::None {
+            self.twin = file.twin;
         }
-        self.is_unproven = self.role == Role::New;
-        let mut unheard = usize::from(file.unheard).min(self.ancestors.len());
-        if self.ancestors.len() == MAX_ANCESTORS && unheard > 1 {
-            unheard -= 1;
-            self.ancestors.remove(unheard);
-        }
-        self.unheard = unheard as u8 + 1;
     }
 
-    /// This process has the directory's lock.
-    fn ended_ancestors(&self) -> impl Iterator<Item = ProcessId> {
-        self.ancestors.iter().filter(|it| it.1 == self.directory).map(|it| it.0)
+    /// The claimant's part of the disk's file.
+    pub fn file(&self, config: &Config, has_stopped: bool) -> GrantFile {
+        GrantFile {
+            origin: config.origin,
+            guard: Some(config.guard),
+            processes: self.lineage.stored(self.holder.process, has_stopped),
+            unheard: self.lineage.unheard,
+            role: self.role,
+            twin: self.twin,
+            past: self.past.clone(),
+            unused: List(self.unused.clone()),
+            ..GrantFile::default()
+        }
+    }
+
+    /// Only a successor needs its slot on disk, and that for the voters that left about when it came. So the
+    /// slot is written at doubling intervals.
+    pub fn version(&self) -> Version {
+        let Past { held_in, taken, .. } = self.past;
+        let released = self.past.released.0.first().copied();
+        let held_for =
+            held_in.zip(self.first_held_in).and_then(|(last, first)| last.checked_sub(first));
+        let held_for = held_for.filter(|_| released.is_some() || taken != Taken::default());
+        let doublings = held_for.and_then(Slot::checked_ilog2);
+        let (process, count) = (self.holder.process, self.lineage.count());
+        (process, count, self.lineage.unheard, self.twin, self.role, taken, released, doublings)
+    }
+
+    /// On what ground this process asks for its key.
+    pub fn intent(&self) -> Intent {
+        match (self.mode, self.role) {
+            (GuardMode::Shared(id), _) if self.shared.may_claim() => Intent::Guarded { id },
+            (GuardMode::Shared(_), _) => Intent::None,
+            (_, Role::Promoted) => Intent::Promoted,
+            (GuardMode::Peers, Role::Spare { .. } | Role::Guarded) => Intent::None,
+            _ => Intent::Unguarded,
+        }
+    }
+
+    /// The ticket of a process that waits for a handover or a promotion.
+    pub fn ticket(&self) -> Option<Ticket> {
+        match (self.mode, self.role) {
+            (GuardMode::Peers, Role::Spare { ticket, .. }) => Some(ticket),
+            _ => None,
+        }
+    }
+
+    /// The spare to which this disk has handed the key.
+    pub fn successor(&self) -> Option<Ticket> {
+        if let Role::Spare { successor, .. } = self.role { successor } else { None }
+    }
+
+    /// A living twin has answered.
+    pub fn on_twin(&mut self, process: ProcessId) {
+        let count = self.lineage.count();
+        self.lineage.forget(process);
+        self.twin = TwinMark::Met;
+        if count != self.lineage.count() {
+            self.told.clear();
+        }
+    }
+
+    /// Takes a role for which the twin has ended: by its own word, or by the operator's.
+    pub fn take_over(&mut self, role: Role) {
+        self.role = role;
+        if self.twin == TwinMark::Met {
+            self.twin = TwinMark::Ended;
+        }
+    }
+
+    /// No other process has the key.
+    pub fn on_active(&mut self) {
+        if self.intent() != Intent::None && self.role != Role::Guarded {
+            self.role = Role::Active;
+        }
     }
 
     /// Takes a release. A copy's guard is exact about the original's processes.
     pub fn on_release(&mut self, past: &Past) {
-        let is_own = past.released.0.first().is_some_and(|it| self.copied.contains(it));
+        let is_own = past.released.0.first().is_some_and(|it| self.lineage.copied().contains(it));
         self.learn(&Past {
             taken: if is_own { self.past.taken } else { past.taken },
             ..past.clone()
         });
-        if self.twin.is_some_and(|(twin, _)| past.is_left(twin, self.holder.process)) {
-            self.on_active();
-        } else if self.is_former_spare() {
-            self.role = Role::Retired;
-        }
     }
 
     /// True if this is a new disk's first process, and another has told it what the key has signed.
     pub fn follows_release(&self) -> bool {
-        !self.is_heir && !self.past.released.0.is_empty()
-    }
-
-    /// True if an earlier process of this very disk has had the key.
-    pub fn is_returning(&self) -> bool {
-        self.is_heir && !self.is_unproven
+        self.lineage.disk == Disk::Empty && !self.past.released.0.is_empty()
     }
 
     /// Adds what another process of this key has known.
@@ -171,13 +191,24 @@ impl Claimant {
         };
     }
 
+    /// True if this key has told peers that it has no block for `slot`.
+    pub fn has_called_unused(&self, slot: Slot) -> bool {
+        self.unused.iter().any(|it| it.contains(slot))
+    }
+
     /// The past of the next process, if this one stops now.
     pub fn legacy(&self, members: &Membership) -> Past {
-        let own = [self.holder.process].into_iter().chain(self.ended_ancestors());
+        let own = [self.holder.process].into_iter().chain(self.lineage.stopped());
         let released = own.chain(self.past.released.0.iter().copied()).take(MAX_RELEASED);
         let mut taken = taken::union(self.past.taken, taken::signed(self.last_used, members));
-        taken.until = taken.until.max(self.passed.last(members));
+        let unused = self.unused.iter().map(|it| it.end.saturating_sub(1));
+        let unused = unused.filter(|&it| !is_false(it, taken::present(members), members));
+        taken.until = taken.until.max(unused.max());
         Past { released: List(released.collect()), held_in: self.past.held_in, taken }
+    }
+
+    pub fn has_claimed(&self) -> bool {
+        self.has_claimed
     }
 
     /// True if this process has had the key for a told slot.
@@ -187,16 +218,14 @@ impl Claimant {
 
     /// Goes on as the heir of a process that has given its key back.
     pub fn succeed(&mut self, process: ProcessId) {
-        self.ancestors = self.processes();
-        (self.holder.process, self.is_heir) = (process, true);
-        (self.unheard, self.first_held_in) = (1, None);
-        self.copied.clear();
+        self.lineage.succeed(self.holder.process);
+        (self.holder.process, self.first_held_in, self.has_claimed) = (process, None, false);
         self.told.clear();
     }
 
     /// True if the guard or the past has what a process signed.
     pub fn knows(&self, process: &ProcessId) -> bool {
-        self.past.released.0.contains(process) || self.ended_ancestors().any(|it| it == *process)
+        self.past.released.0.contains(process) || self.lineage.stopped().any(|it| it == *process)
     }
 
     /// A quorum grants this process a told slot, which is the current one.
@@ -205,100 +234,10 @@ impl Claimant {
         self.past.held_in = Some(slot);
     }
 
-    /// A voter knows of no process that has the key. A twin that has stopped may return, and takes itself to be active.
-    pub fn on_vacancy(&mut self) {
-        if self.is_former_spare() {
-            self.role = Role::Retired;
-        } else if self.role == Role::New {
-            self.role = Role::Active;
-        }
-    }
-
-    /// True if this disk has had a twin, and has not had the key since.
-    pub fn is_former_spare(&self) -> bool {
-        self.role == Role::Spare || (self.role == Role::New && self.had_twin && !self.is_copy)
-    }
-
-    /// No other process has the key.
-    pub fn on_active(&mut self) {
-        if self.role != Role::Sole {
-            self.role = Role::Active;
-        }
-    }
-
-    /// Only a successor needs its slot on disk, and that for the voters that left about when it came. So the
-    /// slot is written at doubling intervals.
-    pub fn version(&self) -> Version {
-        let Past { held_in, taken, .. } = self.past;
-        let released = self.past.released.0.first().copied();
-        let held_for =
-            held_in.zip(self.first_held_in).and_then(|(last, first)| last.checked_sub(first));
-        let held_for = held_for.filter(|_| released.is_some() || taken != Taken::default());
-        let doublings = held_for.and_then(Slot::checked_ilog2);
-        let (process, count) = (self.holder.process, self.ancestors.len());
-        (
-            process,
-            count,
-            self.unheard,
-            self.has_twin(),
-            self.role,
-            taken,
-            released,
-            doublings,
-            self.passed.version,
-        )
-    }
-
-    pub fn has_twin(&self) -> bool {
-        self.needs_votes || self.had_twin
-    }
-
-    /// The processes for the disk to remember.
-    pub fn processes(&self) -> Vec<(ProcessId, Place)> {
-        let own = [(self.holder.process, self.directory)];
-        own.iter().chain(&self.ancestors).copied().take(MAX_ANCESTORS).collect()
-    }
-
-    /// A validator has said that another process has the key.
-    pub fn on_held(&mut self, now: Time, holder: Holder) {
-        self.awaited = self.awaited.filter(|it| it.0 == holder).or(Some((holder, now)));
-    }
-
-    /// A twin has answered a beacon that this process `sent_at` that time. If this disk is a copy of the twin's, it is out of date.
-    pub fn on_twin(&mut self, twin: Holder, lease: Lease, sent_at: Time) {
-        let before = (self.needs_votes, self.twin, self.ended, self.ancestors.len());
-        self.ancestors.retain(|it| it.0 != twin.process);
-        self.needs_votes = true;
-        if lease != Lease::Kept {
-            self.twin = Some((twin.process, lease));
-        }
-        if let Some((holder, _)) = self.awaited.filter(|&(_, since)| since < sent_at)
-            && holder.socket == twin.socket
-            && holder.process != twin.process
-        {
-            self.ended = Some(holder.process);
-        }
-        if before != (true, self.twin, self.ended, self.ancestors.len()) {
-            self.told.clear();
-        }
-    }
-
-    pub fn lease(&self) -> Lease {
-        match self.needs_votes {
-            false => Lease::Kept,
-            true if self.is_heir || self.last_used.is_some() => Lease::Used,
-            true => Lease::Unused,
-        }
-    }
-
     /// A link has begun or ended.
     pub fn on_link(&mut self, peer: PeerId) {
         self.told.remove(&peer);
         self.open.remove(&peer);
-    }
-
-    pub fn has_told(&self, peer: PeerId) -> bool {
-        self.told.contains(&peer)
     }
 
     pub fn awaits(&self, peer: PeerId) -> bool {
@@ -306,36 +245,42 @@ impl Claimant {
     }
 
     pub fn on_answer(&mut self, peer: PeerId) {
-        self.unheard = 0;
+        self.lineage.unheard = 0;
         self.open.remove(&peer);
     }
 
-    /// Notes a question, and gives the claim that must precede it. The nonce says all there is to say of a first process.
-    pub fn on_ask(&mut self, peer: PeerId, members: &Membership) -> Option<Claim> {
+    /// Notes a question, and says whether a claim must precede it.
+    pub fn on_ask(&mut self, peer: PeerId) -> bool {
         self.open.insert(peer);
-        let is_first = !self.needs_votes && !self.is_heir && self.past.taken == Taken::default();
-        (self.told.insert(peer) && !is_first).then(|| self.claim(peer, members, false))
+        self.told.get(&peer) != Some(&self.intent())
+    }
+
+    /// True if a twin that no guard keeps apart may have the key.
+    fn may_follow_twin(&self) -> bool {
+        let has_twin = match self.role {
+            Role::Active => self.twin == TwinMark::Met,
+            Role::Promoted => self.twin != TwinMark::None,
+            _ => false,
+        };
+        has_twin && self.mode == GuardMode::Peers && !self.is_unopposed
     }
 
     /// The claim to send to `peer`.
-    pub fn claim(&mut self, peer: PeerId, members: &Membership, has_won: bool) -> Claim {
-        self.told.insert(peer);
-        let ancestors = self.ancestors.iter().map(|&(id, place)| (id, place == self.directory));
-        let ancestors = ancestors.chain(self.copied.iter().map(|&id| (id, true)));
-        let ended = self.ended.filter(|&id| self.awaited.is_some_and(|it| it.0.process == id));
+    pub fn claim(&mut self, peer: PeerId, members: &Membership) -> Claim {
+        self.told.insert(peer, self.intent());
+        self.has_claimed |= self.intent() != Intent::None;
         Claim {
             holder: self.holder,
+            address: self.paths.get(&peer).map(|it| it.local),
+            intent: self.intent(),
             slot: members.slot(),
             is_slot_known: !is_guessed(members),
-            role: self.role,
-            ancestors: List(ancestors.take(MAX_ANCESTORS).collect()),
-            is_copy: !self.copied.is_empty(),
+            ancestors: self.lineage.claimed(),
+            is_copy: !self.lineage.copied().is_empty(),
             past: self.past.clone(),
-            needs_votes: self.needs_votes,
-            last_used: self.last_used,
-            twin: ended.map(|it| (it, Lease::Used)).or(self.twin),
-            had_twin: self.had_twin,
-            has_won,
+            has_twin: self.may_follow_twin(),
+            is_renewal: false,
+            has_won: false,
         }
     }
 }

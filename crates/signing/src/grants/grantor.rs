@@ -7,18 +7,17 @@ use std::time::Duration;
 
 use swell_types::wire::List;
 use swell_types::wire::grants::{
-    Annex, Claim, GrantFile, Holder, MAX_GRANTS, Past, Release, Rival, Role, Terms, Trailing,
+    Claim, Grant, GrantFile, Intent, MAX_GRANTS, Release, Rival, Seen, Taken, Terms,
 };
 use swell_types::wire::signing::Signing;
 use swell_types::{Membership, PeerId, PublicKey, Slot, Time};
 
-use super::authority::Authority;
-use super::claimant::{Claimant, Version};
-use super::tenure::{Case, Tenure};
+use super::claimant::Version;
+use super::tenure::Case;
 use super::{REVOCATION, taken};
 use crate::{Cx, Output};
 
-/// An answer waits this long for the disk. It then goes with no grant, since its evidence is needed too.
+/// An answer waits this long for the disk, since its evidence is needed too.
 const SYNC_PATIENCE: Duration = Duration::from_secs(1);
 /// So many answers may wait on one link. A further one goes at once, with no grant.
 const MAX_WAITING: usize = 4;
@@ -36,6 +35,18 @@ pub enum GrantNews {
     Failed,
 }
 
+/// Which keys this process may grant. Two quorums share a validator, which keeps nothing apart if that validator has a
+/// process on each side of a partition.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Authority {
+    /// None, since its twin may be granting them.
+    None,
+    /// Only those whose askers still have leases from its predecessor.
+    Renewals,
+    #[default]
+    Full,
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Grantor {
     started_at: Time,
@@ -43,30 +54,46 @@ pub(crate) struct Grantor {
     pub reached: Slot,
     /// The highest slot of earlier processes.
     pub stopped_in: Option<Slot>,
-    pub authority: Authority,
-    /// True if another process with this node's key may be running.
-    pub has_twin: bool,
-    /// True if no other disk can have voted for this node's key since this one first did.
-    pub has_all_votes: bool,
-    /// When a claim was last refused for want of authority.
-    pub refused_at: Option<Time>,
-    grants: BTreeMap<PublicKey, Tenure>,
+    authority: Authority,
+    grants: BTreeMap<PublicKey, Grant>,
     releases: BTreeMap<PublicKey, Release>,
-    /// When each key's holder last had a link here.
+    /// The slots of each key's slices that this process has seen.
+    streamed: BTreeMap<PublicKey, Taken>,
+    /// When each key's holder last had a lease renewed here.
     left_at: BTreeMap<PublicKey, Time>,
     askers: BTreeMap<PeerId, Asker>,
     /// The links that have brought a release.
     stopped: BTreeSet<PeerId>,
+    disk: Disk,
+}
+
+/// What the disk has of the grants.
+#[derive(Clone, Debug, Default)]
+struct Disk {
     is_unread: bool,
     is_failing: bool,
-    /// The keys whose grants have changed since the disk was last given the file, and those in the file that it is writing.
+    /// The keys whose grants have changed since the disk was last given the file.
     unsaved: BTreeSet<PublicKey>,
-    saving: Option<BTreeSet<PublicKey>>,
-    /// What that file said of this disk.
-    saved_claimant: Option<Version>,
-    /// The versions of the [passed slots](Claimant::passed) in that file, and in the last that was synced.
-    saved_passed: Option<u64>,
-    pub synced_passed: Option<u64>,
+    write: Option<Write>,
+    /// What the last file said of this disk's own key.
+    claimant: Option<Version>,
+}
+
+/// A write that is not yet synced.
+#[derive(Clone, Debug)]
+struct Write {
+    keys: BTreeSet<PublicKey>,
+    since: Time,
+}
+
+impl Disk {
+    fn has(&self, key: &PublicKey) -> bool {
+        !self.unsaved.contains(key) && !self.write.iter().any(|it| it.keys.contains(key))
+    }
+
+    fn hangs(&self, now: Time) -> bool {
+        self.write.as_ref().is_some_and(|it| now - it.since >= SYNC_PATIENCE)
+    }
 }
 
 /// The process at the other end of a link.
@@ -74,15 +101,13 @@ pub(crate) struct Grantor {
 struct Asker {
     key: PublicKey,
     claim: Claim,
-    since: Time,
-    /// True once it has been told of a grant on this link.
+    seen: Seen,
+    /// True while this link's packets renew its lease.
     is_granted: bool,
-    /// True once it has been given a vote for a told slot.
-    has_vote: bool,
     /// True once it has been sent its key's last release.
     has_release: bool,
-    /// True if it or an ancestor was the holder before this link.
-    was_holder: bool,
+    /// True if an ancestor was the holder when this link began.
+    is_heir: bool,
     /// The nonces of the questions that wait for the disk, with their times.
     waiting: Vec<([u8; 16], Time)>,
 }
@@ -94,29 +119,24 @@ impl Grantor {
 
     pub fn on_news(&mut self, news: &GrantNews) {
         match news {
-            GrantNews::Unread => self.is_unread = true,
+            GrantNews::Unread => self.disk.is_unread = true,
             GrantNews::Read(file) => {
-                self.is_unread = false;
+                self.disk.is_unread = false;
                 file.iter().for_each(|file| self.on_read(file));
             }
-            GrantNews::Saved => {
-                (self.saving, self.is_failing) = (None, false);
-                self.synced_passed = self.saved_passed;
-            }
-            GrantNews::Failed => self.is_failing = true,
+            GrantNews::Saved => (self.disk.write, self.disk.is_failing) = (None, false),
+            GrantNews::Failed => self.disk.is_failing = true,
         }
     }
 
     fn on_read(&mut self, file: &GrantFile) {
-        let annex = file.annex.0.as_ref();
-        for (index, &(key, grant)) in file.grants.0.iter().enumerate() {
+        for &(key, grant) in &file.grants.0 {
             if self.grants.len() < MAX_GRANTS && !self.grants.contains_key(&key) {
-                let succession = annex.and_then(|it| it.successions.0.get(index).copied());
-                self.grants.insert(key, Tenure::read(grant, succession.unwrap_or_default()));
-                self.saved_claimant = None;
+                self.grants.insert(key, grant);
+                self.disk.claimant = None;
             }
         }
-        for (key, release) in annex.iter().flat_map(|it| &it.releases.0) {
+        for (key, release) in &file.releases.0 {
             if self.releases.len() < MAX_GRANTS {
                 self.releases.entry(*key).or_insert_with(|| release.clone());
             }
@@ -126,27 +146,46 @@ impl Grantor {
     /// A link has begun or ended.
     pub fn on_link(&mut self, now: Time, peer: PeerId) {
         self.stopped.remove(&peer);
-        if let Some(asker) = self.askers.remove(&peer).filter(|it| it.is_granted) {
+        self.end_renewal(now, peer);
+        self.askers.remove(&peer);
+    }
+
+    fn end_renewal(&mut self, now: Time, peer: PeerId) {
+        if let Some(asker) = self.askers.get_mut(&peer).filter(|it| it.is_granted) {
+            asker.is_granted = false;
             self.left_at.insert(asker.key, now);
-            self.grants
-                .entry(asker.key)
-                .and_modify(|it| it.heard_in = it.heard_in.max(self.reached));
+            let grant = self.grants.entry(asker.key);
+            grant.and_modify(|it| it.heard_in = it.heard_in.max(self.reached));
+        }
+    }
+
+    /// A process that loses its authority tells its askers, since its packets would go on renewing their leases.
+    pub fn set_authority(&mut self, cx: &mut Cx, authority: Authority) {
+        if std::mem::replace(&mut self.authority, authority) == authority
+            || authority != Authority::None
+        {
+            return;
+        }
+        let granted = self.askers.iter().filter(|(_, it)| it.is_granted);
+        for peer in Vec::from_iter(granted.map(|it| *it.0)) {
+            self.end_renewal(cx.now, peer);
+            cx.send(peer, Signing::Withdraw);
         }
     }
 
     /// A link has one process, so nobody can have the disk written by changing names.
     pub fn on_claim(&mut self, cx: &Cx, peer: PeerId, claim: &Claim) {
         let Some(key) = cx.members.key_of(peer) else { return };
+        let remote = cx.claimant.paths.get(&peer).map(|it| it.remote);
+        let address = remote.filter(|_| remote == claim.address);
+        let holder = self.grants.get(&key).map(|it| it.holder.process);
         let new = || Asker {
             key,
             claim: claim.clone(),
-            since: cx.now,
+            seen: address.map_or(Seen::Translated, |address| Seen::At { address }),
             is_granted: false,
-            has_vote: false,
             has_release: false,
-            was_holder: self.grants.get(&key).is_some_and(|it| {
-                it.holder == claim.holder || claim.ancestors.0.contains(&(it.holder.process, true))
-            }),
+            is_heir: claim.ancestors.0.iter().any(|it| Some(it.0) == holder),
             waiting: Vec::new(),
         };
         let asker = self.askers.entry(peer).or_insert_with(new);
@@ -155,10 +194,22 @@ impl Grantor {
         }
     }
 
+    /// Confirms a grant, and withholds from later holders what can be signed in that slot.
+    pub fn on_confirm(&mut self, cx: &mut Cx, peer: PeerId, slot: Slot) {
+        if let Some(asker) = self.askers.get(&peer).filter(|it| it.is_granted)
+            && let Some(grant) = self.grants.get_mut(&asker.key)
+        {
+            grant.heard_in = grant.heard_in.max(slot);
+            let millis = (cx.now - self.started_at).as_millis() as u64;
+            cx.send(peer, Signing::Confirmed { slot, millis });
+        }
+    }
+
     /// No header shows a stream that has broken off, so later disks of its key must be told of it.
     pub fn on_slice(&mut self, key: PublicKey, slot: Slot, members: &Membership) {
-        if let Some(tenure) = self.grants.get_mut(&key) {
-            tenure.streamed = taken::union(tenure.streamed, taken::signed(Some(slot), members));
+        if self.grants.contains_key(&key) {
+            let streamed = self.streamed.entry(key).or_default();
+            *streamed = taken::union(*streamed, taken::signed(Some(slot), members));
         }
     }
 
@@ -169,7 +220,7 @@ impl Grantor {
             && self.stopped.insert(peer)
         {
             self.releases.insert(key, release.clone());
-            self.unsaved.insert(key);
+            self.disk.unsaved.insert(key);
         }
     }
 
@@ -187,42 +238,41 @@ impl Grantor {
 
     /// Gives the terms of the answer to a question, unless that must [wait](Self::take_due) for the disk.
     pub fn on_ask(&mut self, cx: &Cx, peer: PeerId, nonce: [u8; 16]) -> Option<Terms> {
-        if !self.askers.contains_key(&peer) {
-            self.on_claim(cx, peer, &first_claim(Holder::of_nonce(nonce)));
+        let terms = self.terms(cx, peer);
+        match self.askers.get_mut(&peer).filter(|it| it.waiting.len() < MAX_WAITING) {
+            Some(asker) if terms == Terms::Unsaved && !self.disk.is_unread => {
+                asker.waiting.push((nonce, cx.now));
+                None
+            }
+            _ => Some(terms),
         }
-        let terms = self.terms(cx, peer)?;
-        let waiting = &mut self.askers.get_mut(&peer)?.waiting;
-        if terms == Terms::Unsaved && !self.is_unread && waiting.len() < MAX_WAITING {
-            waiting.push((nonce, cx.now));
-            return None;
-        }
-        Some(terms)
-    }
-
-    /// True once for each link whose process needs votes.
-    pub fn begin_vote(&mut self, peer: PeerId) -> bool {
-        let asker = self.askers.get_mut(&peer).filter(|it| it.claim.needs_votes);
-        asker.is_some_and(|it| !std::mem::replace(&mut it.has_vote, true))
     }
 
     /// The questions that need wait no longer.
     pub fn take_due(&mut self, now: Time) -> Vec<(PeerId, [u8; 16])> {
         let mut due = Vec::new();
         for (&peer, Asker { key, waiting, .. }) in &mut self.askers {
-            let is_saved = || !self.saving.iter().chain([&self.unsaved]).any(|it| it.contains(key));
-            let over = waiting
-                .extract_if(.., |it| self.is_failing || is_saved() || now - it.1 >= SYNC_PATIENCE);
-            due.extend(over.map(|(nonce, _)| (peer, nonce)));
+            let is_over = |it: &mut (_, Time)| {
+                self.disk.is_failing || self.disk.has(key) || now - it.1 >= SYNC_PATIENCE
+            };
+            due.extend(waiting.extract_if(.., is_over).map(|(nonce, _)| (peer, nonce)));
         }
         due
     }
 
     /// Grants a key to the process that has asked on this link, if that is safe. The caller must send the terms.
-    pub fn terms(&mut self, cx: &Cx, peer: PeerId) -> Option<Terms> {
-        let Asker { key, claim, since, is_granted, was_holder, .. } = self.askers.get_mut(&peer)?;
-        let last = self.grants.get(key).copied();
-        if self.is_unread || (last.is_none() && self.grants.len() == MAX_GRANTS) {
-            return Some(Terms::Unsaved);
+    pub fn terms(&mut self, cx: &Cx, peer: PeerId) -> Terms {
+        let asker = self.askers.get_mut(&peer).filter(|it| it.claim.intent != Intent::None);
+        let Some(Asker { key, claim, seen, is_granted, is_heir, .. }) = asker else {
+            return Terms::Unclaimed;
+        };
+        let last = self.grants.get(key).copied().or(claim.has_twin.then(Grant::default));
+        if self.disk.is_unread
+            || (!self.grants.contains_key(key) && self.grants.len() == MAX_GRANTS)
+        {
+            return Terms::Unsaved;
+        } else if claim.intent == Intent::Unguarded && last.is_some_and(|it| it.guard.is_some()) {
+            return Terms::Guarded;
         }
         let left_at = self.left_at.get(key).copied();
         let stopped_in = self.stopped_in.unwrap_or(self.reached);
@@ -230,55 +280,53 @@ impl Grantor {
         let case = Case {
             members: cx.members,
             claim,
+            seen: *seen,
             released: self.releases.get(key).map(|it| &it.past),
+            streamed: self.streamed.get(key).copied().unwrap_or_default(),
             reached: self.reached,
             left_in,
             may_have_lease: cx.now - left_at.unwrap_or(self.started_at) < REVOCATION,
         };
-        let next = case.next(last);
-        let rival = next.map_or(Rival::Lease, |it| taken::rival(&it.offer));
-        let is_moved = last.is_some_and(|it| it.holder.socket != claim.holder.socket);
-        let has_twins = claim.needs_votes || claim.had_twin || cx.claimant.has_twin();
-        let needed = match has_twins && next.is_some() && rival != Rival::None && is_moved {
-            true => Authority::AsOf(*since),
-            false if claim.needs_votes || claim.had_twin => Authority::AsOf(Time::ZERO),
-            // A spare does not know to whom its twin has granted the key.
-            false if self.has_twin => Authority::InDoubt,
-            false => Authority::Spare,
+        let is_allowed = match self.authority {
+            Authority::None => false,
+            Authority::Renewals => claim.is_renewal || *is_granted,
+            Authority::Full => true,
         };
-        if self.authority < needed {
-            self.refused_at = Some(cx.now);
-            let is_spare = self.authority == Authority::Spare;
-            return Some(if is_spare { Terms::Spare } else { Terms::InDoubt });
+        if !is_allowed && !last.is_some_and(|it| case.shares_guard(&it)) {
+            return Terms::InDoubt;
         }
-        let Some(mut tenure) = next else {
-            return last.map(|it| Terms::Held { holder: it.holder, left_in });
+        let Some(mut grant) = case.next(last) else {
+            return last.map_or(Terms::Unsaved, |it| Terms::Held {
+                process: it.holder.process,
+                left_in,
+                is_guarded: it.guard.is_some(),
+            });
         };
-        if next != last {
-            self.unsaved.insert(*key);
+        if Some(grant) != last {
+            self.disk.unsaved.insert(*key);
         }
-        tenure.heard_in = tenure.heard_in.max(claim.slot);
-        self.grants.insert(*key, tenure);
+        grant.heard_in = grant.heard_in.max(claim.slot);
+        self.grants.insert(*key, grant);
         let stopped = case.released.and_then(|it| it.released.0.first());
         if !claim.is_copy && claim.ancestors.0.iter().any(|it| Some(&it.0) == stopped) {
             self.releases.remove(key);
         }
         // Once a link has had the grant, what the disk has is safe, and later changes may be forgotten.
-        *is_granted |= !self.saving.iter().chain([&self.unsaved]).any(|it| it.contains(key));
-        // A full disk must not stop its peers. It grants a key that has no twin from memory, as if the disk were then lost.
-        *is_granted |= self.is_failing && rival <= Rival::Replaced && needed <= Authority::InDoubt;
-        let is_renewal = claim.needs_votes && *was_holder && self.has_all_votes && !self.has_twin;
-        let granted = Terms::Granted { offer: tenure.offer, has_twin: self.has_twin, is_renewal };
-        Some(if *is_granted { granted } else { Terms::Unsaved })
+        *is_granted |= self.disk.has(key);
+        // A full or hung disk must not stop its peers. It moves no key to another host, but grants the others from
+        // memory, as if it were then lost. A slow disk looks hung, so there only an heir is spared the wait.
+        let is_excused = self.disk.is_failing || (*is_heir && self.disk.hangs(cx.now));
+        *is_granted |= is_excused && taken::rival(&grant.offer) <= Rival::Replaced;
+        if *is_granted { Terms::Granted { offer: grant.offer } } else { Terms::Unsaved }
     }
 
     /// Gives the disk the file, if that has changed and the last is synced.
     pub fn save(&mut self, cx: &mut Cx) {
-        if self.is_unread || self.saving.is_some() {
+        if self.disk.is_unread || self.disk.write.is_some() {
             return;
         }
         let version = cx.claimant.version();
-        if self.saved_claimant.replace(version) == Some(version) && self.unsaved.is_empty() {
+        if self.disk.claimant.replace(version) == Some(version) && self.disk.unsaved.is_empty() {
             return;
         }
         // The sets of some keys may yet be given.
@@ -288,53 +336,17 @@ impl Grantor {
             self.grants.retain(|key, _| held.contains(key) || linked.contains(key));
             self.releases.retain(|key, _| held.contains(key) || linked.contains(key));
             self.left_at.retain(|key, _| self.grants.contains_key(key));
+            self.streamed.retain(|key, _| self.grants.contains_key(key));
         }
-        self.saved_passed = Some(cx.claimant.passed.version);
-        self.saving = Some(std::mem::take(&mut self.unsaved));
-        cx.outputs.extend(self.file(cx.claimant, false).map(Output::Grants));
+        let keys = std::mem::take(&mut self.disk.unsaved);
+        self.disk.write = Some(Write { keys, since: cx.now });
+        cx.outputs.extend(self.file(cx.claimant.file(cx.config, false)).map(Output::Grants));
     }
 
-    /// What the disk should have, unless it has more that is unread.
-    pub fn file(&self, claimant: &Claimant, is_final: bool) -> Option<Box<GrantFile>> {
-        let (grants, successions): (Vec<_>, _) = self.grants.values().map(Tenure::stored).unzip();
-        let annex = Annex {
-            guard: claimant.guard,
-            host: claimant.host,
-            role: claimant.role,
-            past: claimant.past.clone(),
-            successions: List(successions),
-            releases: List(self.releases.clone().into_iter().collect()),
-            passed: Trailing(
-                Some(List(claimant.passed.spans.clone())).filter(|it| !it.0.is_empty()),
-            ),
-        };
-        let file = GrantFile {
-            origin: claimant.origin,
-            unheard: claimant.unheard,
-            processes: List(claimant.processes()),
-            has_twin: claimant.has_twin(),
-            is_final,
-            grants: List(self.grants.keys().copied().zip(grants).collect()),
-            annex: Trailing(Some(annex)),
-        };
-        (!self.is_unread).then(|| file.into())
-    }
-}
-
-/// The claim of a process that has sent none.
-fn first_claim(holder: Holder) -> Claim {
-    Claim {
-        holder,
-        slot: 0,
-        is_slot_known: false,
-        role: Role::New,
-        is_copy: false,
-        past: Past::default(),
-        ancestors: List(Vec::new()),
-        needs_votes: false,
-        last_used: None,
-        twin: None,
-        had_twin: false,
-        has_won: false,
+    /// Completes the claimant's file, unless the disk has more that is unread.
+    pub fn file(&self, mut file: GrantFile) -> Option<Box<GrantFile>> {
+        file.grants = List(self.grants.clone().into_iter().collect());
+        file.releases = List(self.releases.clone().into_iter().collect());
+        (!self.disk.is_unread).then(|| file.into())
     }
 }

@@ -5,34 +5,35 @@
 //! so no slot is open to two processes.
 //!
 //! A grant names no last slot, so that no block waits for one. It is a *lease* instead, which every packet on its link
-//! renews. A process that has met a twin gives its lease up, and goes by [`votes`] for single slots.
+//! renews. A lease is measured by the holder's own clock, so [`pause`] covers a holder whose clocks stood still.
 
-pub(crate) mod authority;
 pub(crate) mod claimant;
 pub(crate) mod grantor;
-mod passed;
+pub(crate) mod lineage;
+pub(crate) mod pause;
+mod refusals;
 mod sampled;
 pub(crate) mod taken;
 mod tenure;
 pub(crate) mod voters;
-pub(crate) mod votes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use swell_types::membership::Turn;
 use swell_types::seam::{Command, Links};
-use swell_types::wire::grants::{Offer, Rival, Role, Taken, Terms};
+use swell_types::wire::grants::{Claim, Intent, Offer, Rival, Taken, Terms, TwinMark};
 use swell_types::wire::signing::{Signing, Testimony};
-use swell_types::{Membership, PeerId, Slot, Time, quorum};
+use swell_types::{GuardMode, Membership, PeerId, Slot, Time, quorum};
 
-use self::authority::{Authority, Support};
 use self::claimant::Claimant;
+use self::lineage::Disk;
+use self::pause::Confirmations;
+use self::refusals::Refusals;
 use self::sampled::Sampled;
 use self::voters::Voters;
-use self::votes::{VOTE_NONCE, Votes};
 use crate::Cx;
-use crate::slots::{is_false, is_guessed, near_turns};
+use crate::slots::{is_false, is_guessed};
 
 /// A grant lasts for this long after the last packet on its link. An idle link has one in 12 s.
 pub const LEASE: Duration = Duration::from_secs(20);
@@ -45,10 +46,6 @@ const FEW_VOTERS: usize = 16;
 /// A voter with no link is dialled this often, and a link to one is kept for this long after each tick.
 const DIAL_GAP: Duration = Duration::from_secs(3);
 const DIALS_PER_TICK: usize = 16;
-/// A process that lacks its votes claims its key for the first of these times, then gives way for the second, and so on.
-/// A takeover fits the second. The first ends a tie, in which each process has the links to some voters.
-const CLAIMING: Duration = Duration::from_secs(6);
-const GIVING_WAY: Duration = Duration::from_secs(18);
 
 /// The grants that this process has been given.
 #[derive(Clone, Debug, Default)]
@@ -63,16 +60,11 @@ pub(crate) struct Grants {
     nonce: [u8; 16],
     /// What the claimant's past has taken.
     floor: Taken,
-    needs_votes: bool,
-    /// True if this process or the last has had a twin.
+    /// True if no sample may stand in for the voters, since this disk knows of a twin.
     needs_voters: bool,
-    votes: Votes,
     pub sampled: Sampled,
-    pub support: Support,
-    /// When this process last refused a claim for want of authority. It then asks its own voters again.
-    pub refused_at: Option<Time>,
-    /// Since when this process has needed votes, and has not had them.
-    short_since: Option<Time>,
+    pub refusals: Refusals,
+    pub confirmations: Confirmations,
     /// When each validator was last asked or dialled.
     tried_at: BTreeMap<PeerId, Time>,
 }
@@ -99,13 +91,26 @@ impl Grants {
 
     /// True if this process has the right to sign in the set of `slot`, though perhaps only later slots.
     pub fn are_held(&self, now: Time, slot: Slot, members: &Membership) -> bool {
-        if self.needs_votes {
-            return self.is_quorum(slot, members, |peer, _| self.votes.has(peer));
-        }
         let is_sampled = self.is_sampled(slot, members);
-        !(is_sampled && self.sampled.is_revoking(now))
+        !(is_sampled && (self.sampled.is_revoking(now) || self.is_guarded(members)))
             && ((is_sampled && self.sampled.has_lease(now))
                 || self.is_quorum(slot, members, |_, it| now < it.lease_end))
+    }
+
+    /// True if over a third of the stake that has answered says that the key has a shared guard.
+    pub fn is_guarded(&self, members: &Membership) -> bool {
+        self.refusals.say_guarded(self.held.keys().copied(), members)
+    }
+
+    /// True if these peers could make up a quorum of the current set.
+    pub fn could_be_quorum(&self, peers: &BTreeSet<PeerId>, members: &Membership) -> bool {
+        let (epoch, is_among) = (members.current_epoch(), |peer| peers.contains(&peer));
+        match self.voters.get(&epoch.first_slot()) {
+            Some(voters) if !self.is_sampled(members.slot(), members) => {
+                voters.is_majority(is_among) || voters.has_two_thirds(is_among)
+            }
+            _ => !(peers.is_empty() || self.sampled.is_partitioned),
+        }
     }
 
     /// True if the current set's grants [are held](Self::are_held), or this process has no use for them yet.
@@ -113,8 +118,9 @@ impl Grants {
         let (slot, epoch) = (members.slot(), members.current_epoch());
         let is_unasked = self.is_sampled(slot, members)
             && !self.voters.contains_key(&epoch.first_slot())
-            && !self.sampled.is_revoking(now);
-        let is_outside = !self.needs_votes && epoch.find(&members.key()).is_none();
+            && !self.sampled.is_revoking(now)
+            && !self.is_guarded(members);
+        let is_outside = epoch.find(&members.key()).is_none();
         is_unasked || is_outside || self.are_held(now, slot, members)
     }
 
@@ -126,9 +132,7 @@ impl Grants {
         } else if self.is_sampled(slot, members) {
             return is_free(self.sampled.taken());
         }
-        self.agree(slot, members, |peer, taken| {
-            is_free(taken) && (!self.needs_votes || self.votes.will_give(peer, slot, members))
-        })
+        self.agree(slot, members, is_free)
     }
 
     /// True if the set of `slot` is small, and every voter has left that slot free.
@@ -139,17 +143,6 @@ impl Grants {
         voters.is_some_and(|it| it.peers().all(|it| self.held.get(&it).is_some_and(is_free)))
     }
 
-    /// True if the current set's grants show no other disk's process that could have signed a past slot.
-    pub fn follow_no_other(&self, now: Time, slot: Slot, members: &Membership) -> bool {
-        let is_free = |taken| !taken::covers(taken, slot, false, members);
-        self.are_held(now, members.slot(), members)
-            && is_free(self.floor)
-            && match self.is_sampled(members.slot(), members) {
-                true => is_free(self.sampled.taken()),
-                false => self.agree(members.slot(), members, |_, taken| is_free(taken)),
-            }
-    }
-
     /// What any voter says of a holder that has ended with its disk. One alone may have seen its stream.
     fn lost(&self) -> Taken {
         let last = self.held.values().filter_map(|it| it.offer.predecessor);
@@ -158,14 +151,9 @@ impl Grants {
     }
 
     /// True if what a quorum's grants withhold passes the test.
-    fn agree(
-        &self,
-        slot: Slot,
-        members: &Membership,
-        test: impl Fn(PeerId, Taken) -> bool,
-    ) -> bool {
+    fn agree(&self, slot: Slot, members: &Membership, test: impl Fn(Taken) -> bool) -> bool {
         [false, true].into_iter().any(|is_sealed| {
-            let test = |peer, it: &Held| test(peer, taken::of(&it.offer, is_sealed));
+            let test = |_, it: &Held| test(taken::of(&it.offer, is_sealed));
             self.is_quorum(slot, members, test) && (!is_sealed || self.seal(slot, members, test))
         })
     }
@@ -177,61 +165,63 @@ impl Grants {
         voters.is_some_and(|it| it.leaves_no_quorum(has_passed))
     }
 
-    /// True if this process has the votes for a [free](Self::leave_free) slot, or needs none.
-    pub fn has_votes(&self, slot: Slot, members: &Membership) -> bool {
-        !self.needs_votes
-            || self.agree(slot, members, |peer, taken| {
-                !taken::covers(taken, slot, true, members) && self.votes.gives(peer, slot, members)
+    /// True if this process has not lost `slot` in a pause that it has not noticed.
+    pub fn is_unpaused(&self, now: Time, slot: Slot, members: &Membership) -> bool {
+        self.is_confirmed(slot, members)
+            || self.confirmations.steady_since(now, slot, members).is_some_and(|since| {
+                self.is_quorum(slot, members, |peer, it| {
+                    it.lease_end >= since + LEASE
+                        || self.confirmations.reach(peer, slot, members).is_some()
+                })
             })
     }
 
-    /// True if a process with another disk and socket has had the key since this disk's last process. One
+    /// True if no other process can get `slot`, whatever the clocks have done.
+    fn is_confirmed(&self, slot: Slot, members: &Membership) -> bool {
+        let voters = members.epoch_of(slot).and_then(|it| self.voters.get(&it.first_slot()));
+        let Some(voters) = voters.filter(|_| !members.follows_clock()) else { return true };
+        let confirms = |peer, it: &Held| {
+            self.confirmations.reach(peer, slot, members).is_some()
+                && !taken::covers(taken::of(&it.offer, true), slot, true, members)
+        };
+        let has_confirmed = |peer| self.held.get(&peer).is_some_and(|it| confirms(peer, it));
+        self.is_sampled(slot, members)
+            || self.is_quorum(slot, members, confirms)
+            || !voters.can_revoke(|peer| !has_confirmed(peer))
+    }
+
+    /// Asks the voters to confirm their grants, if a turn needs that. With few voters, a slot counts as a turn until its
+    /// proposers are named, so that no block waits for the answers.
+    pub fn ask_to_confirm(&mut self, cx: &mut Cx) {
+        let members = cx.members;
+        if members.follows_clock() || self.is_sampled(members.slot(), members) {
+            return;
+        }
+        let is_turn = |slot| {
+            members.is_my_slot(slot) || (self.held.len() <= FEW_VOTERS && members.is_untold(slot))
+        };
+        let is_wanted =
+            pause::signable(members).any(|it| is_turn(it) && !self.is_confirmed(it, members));
+        for (&peer, _) in self.held.iter().filter(|(_, it)| it.is_renewed) {
+            if is_wanted || self.confirmations.lacks_clock(peer) {
+                self.confirmations.ask(cx, peer);
+            }
+        }
+    }
+
+    /// True if a process with another disk and address has had the key since this disk's last process. One
     /// validator's word is enough if that process had a twin. A new disk that follows a clean stop is only a new disk.
     pub fn follow_twin(&self, claimant: &Claimant, members: &Membership) -> bool {
-        let harmless = if claimant.is_returning() { Rival::Replaced } else { Rival::Stopped };
+        let harmless =
+            if claimant.lineage.disk == Disk::Proven { Rival::Replaced } else { Rival::Stopped };
         let contested = || self.held.iter().filter(|(_, it)| it.is_contested);
         let elsewhere = contested().filter(|(_, it)| {
             taken::rival(&it.offer) > harmless
                 && taken::covers(taken::of(&it.offer, true), members.slot(), true, members)
         });
-        (claimant.had_twin && contested().next().is_some())
+        (claimant.twin != TwinMark::None && contested().next().is_some())
             || quorum::Weight::of(members.current_epoch(), elsewhere.map(|it| *it.0))
                 .includes_honest()
-    }
-
-    /// True while this process lets its twin try for the votes that it lacks itself.
-    pub fn gives_way(&self, now: Time) -> bool {
-        let period = (CLAIMING + GIVING_WAY).as_secs();
-        self.short_since.is_some_and(|since| (now - since).as_secs() % period >= CLAIMING.as_secs())
-    }
-
-    /// What this process may do for other keys that have twins. A new disk knows of its own only once it `has_asked`.
-    pub fn authority(
-        &self,
-        now: Time,
-        role: Role,
-        has_asked: bool,
-        members: &Membership,
-    ) -> Authority {
-        let has_key = || self.are_held(now, members.slot(), members);
-        match self.voters.get(&members.current_epoch().first_slot()) {
-            Some(voters) if self.needs_voters && role != Role::Sole => {
-                self.support.authority(now, role, has_key(), voters)
-            }
-            _ if matches!(role, Role::Spare | Role::Retired)
-                || (role == Role::New && !has_asked) =>
-            {
-                Authority::Spare
-            }
-            _ if self.needs_voters && role != Role::Sole => Authority::InDoubt,
-            _ if self.support.is_contested() && !has_key() => Authority::Spare,
-            _ => Authority::Full,
-        }
-    }
-
-    /// True if this process has had a twin, which may be running and does not stand by.
-    pub fn has_twin(&self, now: Time, role: Role) -> bool {
-        self.needs_voters && role != Role::Sole && self.support.yielded_at(now).is_none()
     }
 
     /// True if a sample stands in for the voters of the set of `slot`.
@@ -258,41 +248,44 @@ impl Grants {
         let is_settled = |peer| rival(peer).is_some_and(|it| it <= Rival::Replaced);
         let has_passed = |peer| passed(peer).is_some_and(|it| it.blank_since.is_none());
         voters.is_majority(is_settled)
-            || (!self.needs_votes && voters.has_two_thirds(is_settled))
+            || voters.has_two_thirds(is_settled)
             || voters.can_revoke(|peer| rival(peer).is_some_and(|it| it != Rival::Lease))
             || (voters.can_revoke(has_passed) && voters.leaves_no_quorum(has_passed))
     }
 
     /// This process has been paused or cut off, and now asks with this nonce. A twin may have taken its links.
     pub fn on_absence(&mut self, nonce: [u8; 16]) {
-        (self.nonce, self.support) = (nonce, Support::default());
+        self.nonce = nonce;
         self.held.values_mut().for_each(|it| it.is_renewed = false);
-        self.votes.are_contested |= self.needs_votes;
     }
 
-    /// The twin has yielded to a beacon that this process `sent_at` that time.
-    pub fn on_yielded(&mut self, sent_at: Time, members: &Membership) {
-        let is_unbroken = self.support.yielded_at(sent_at).is_some();
-        let since = self.votes.unopposed_since.filter(|_| is_unbroken);
-        self.votes.unopposed_since = since.or((!is_guessed(members)).then(|| members.slot()));
-        self.support.twin_yielded_at = self.support.twin_yielded_at.max(Some(sent_at));
+    /// So much time has passed that this process's clock has not counted. Packets may have waited that long, so only
+    /// answers with a new nonce renew the leases.
+    pub fn on_skipped(&mut self, cx: &mut Cx, skipped: Duration, nonce: [u8; 16]) {
+        self.held.values_mut().for_each(|it| it.lease_end = it.lease_end.before(skipped));
+        if !cx.linked.is_empty() {
+            self.on_absence(nonce);
+            self.tried_at.clear();
+            self.ask_for_grants(cx, &BTreeSet::new(), false);
+        }
     }
 
     /// A twin may have signed any slot so far.
     pub fn forfeit(&mut self) {
-        self.votes.forfeit();
         self.held.clear();
-        self.support = Support::default();
-        self.short_since = None;
     }
 
     /// A link has begun or ended.
-    pub fn on_link(&mut self, peer: PeerId, members: &Membership) {
-        self.held.entry(peer).and_modify(|it| it.is_renewed = false);
-        self.votes.on_link(peer, members);
-        self.support.on_link(peer);
+    pub fn on_link(&mut self, peer: PeerId) {
+        self.on_withdrawn(peer);
         self.terms.remove(&peer);
         self.tried_at.remove(&peer);
+    }
+
+    /// A voter's packets no longer renew its grant.
+    pub fn on_withdrawn(&mut self, peer: PeerId) {
+        self.held.entry(peer).and_modify(|it| it.is_renewed = false);
+        self.confirmations.forget_link(peer);
     }
 
     pub fn on_terms(&mut self, cx: &Cx, peer: PeerId, mut terms: Terms) {
@@ -320,38 +313,39 @@ impl Grants {
         let (now, members) = (cx.now, cx.members);
         self.forget_lapsed(now, members);
         let terms = self.terms.remove(&peer).unwrap_or_default();
-        self.support.on_answer(now, peer, terms);
-        let Terms::Granted { offer, is_renewal, .. } = terms else { return };
-        let rival = taken::rival(&offer);
-        let is_vacant = match cx.claimant.role {
-            Role::New if cx.claimant.is_unproven && self.is_sampled(members.slot(), members) => {
-                false
+        self.refusals.on_answer(peer, terms);
+        match terms {
+            Terms::Granted { offer } if said.nonce == self.nonce => {
+                let rival = taken::rival(&offer);
+                let is_contested = rival != Rival::None;
+                let (lease_end, last_slot) = (now + LEASE, Slot::MAX);
+                let since = self.held.get(&peer).map_or(Some(now), |it| it.blank_since);
+                let blank_since = since.filter(|_| {
+                    offer == Offer { rival, ..Offer::default() } && rival != Rival::Lease
+                });
+                let held = Held {
+                    offer,
+                    is_contested,
+                    lease_end,
+                    last_slot,
+                    is_renewed: true,
+                    blank_since,
+                };
+                self.held.insert(peer, held);
+                if is_contested {
+                    cx.claimant.shared.on_contested(now);
+                }
             }
-            Role::New => rival <= Rival::Stopped && !self.support.is_contested(),
-            _ => rival == Rival::Stopped,
-        };
-        if is_vacant {
-            cx.claimant.on_vacancy();
-        }
-        self.votes.unopposed_since.take_if(|_| self.support.yielded_at(now).is_none());
-        self.votes.on_answer(peer, said, is_renewal, members);
-        if self.needs_votes || said.nonce == self.nonce {
-            let is_contested = rival != Rival::None;
-            let (lease_end, last_slot) = (now + LEASE, Slot::MAX);
-            let since = self.held.get(&peer).map_or(Some(now), |it| it.blank_since);
-            let blank_since = since
-                .filter(|_| offer == Offer { rival, ..Offer::default() } && rival != Rival::Lease);
-            let held =
-                Held { offer, is_contested, lease_end, last_slot, is_renewed: true, blank_since };
-            self.held.insert(peer, held);
+            // The voter has given the key to another process since its last grant to this one.
+            Terms::Held { .. } | Terms::Guarded => _ = self.held.remove(&peer),
+            _ => {}
         }
     }
 
     /// Without a quorum's leases another process may have had the key, which the old grants do not show.
     fn forget_lapsed(&mut self, now: Time, members: &Membership) {
         let is_leased = |_, it: &Held| now < it.lease_end;
-        if !self.needs_votes
-            && self.held.values().any(|it| it.lease_end <= now)
+        if self.held.values().any(|it| it.lease_end <= now)
             && !self.voters.keys().all(|&slot| self.is_quorum(slot, members, is_leased))
         {
             self.held.retain(|_, it| now < it.lease_end);
@@ -385,12 +379,14 @@ impl Grants {
     /// Takes in a change of the sets, or of what the claimant knows of twins and earlier holders.
     pub fn update_voters(&mut self, cx: &Cx) {
         let (now, members, key) = (cx.now, cx.members, cx.members.key());
-        self.needs_votes = cx.claimant.needs_votes;
-        self.needs_voters = cx.claimant.has_twin();
+        self.needs_voters = cx.claimant.twin != TwinMark::None
+            && cx.config.guard_mode == GuardMode::Peers
+            && cx.claimant.intent() != Intent::None;
         let past = &cx.claimant.past;
         self.floor = past.taken;
         self.held.values_mut().for_each(|it| taken::settle(&mut it.offer, past, members));
         self.sampled.settle(past, members);
+        self.confirmations.on_chain(members);
         let mut known = std::mem::take(&mut self.voters);
         for epoch in members.epochs().iter().filter(|it| members.is_active(it.first_slot())) {
             let first_slot = epoch.first_slot();
@@ -399,32 +395,11 @@ impl Grants {
                     && (known.contains_key(&first_slot)
                         || members.turn(now, first_slot, |_| false) != Turn::Far)
             };
-            if self.needs_voters
-                || ((!quorum::is_large(epoch) || is_wanted()) && epoch.find(&key).is_some())
+            if (self.needs_voters || !quorum::is_large(epoch) || is_wanted())
+                && epoch.find(&key).is_some()
             {
                 let voters = known.remove(&first_slot).unwrap_or_else(|| Voters::of(&key, epoch));
                 self.voters.insert(first_slot, voters);
-            }
-        }
-    }
-
-    /// Asks the voters on new links, and those whose votes are too old for a turn that is not yet `signed`.
-    pub fn ask_for_votes(&mut self, cx: &mut Cx, is_signed: impl Fn(Slot) -> bool) {
-        if !self.needs_votes {
-            return;
-        }
-        let (now, members) = (cx.now, cx.members);
-        let has_use = near_turns(members).any(|slot| {
-            votes::reaches(members.slot(), slot, members)
-                && !is_signed(slot)
-                && !self.has_votes(slot, members)
-        });
-        for peer in self.voters.values().flat_map(Voters::peers) {
-            let is_due = self.votes.lacks(peer, has_use.then_some(members.slot()))
-                && self.tried_at.get(&peer).is_none_or(|&at| now - at >= votes::gap(now, members));
-            if cx.linked.contains(&peer) && (is_due || !cx.claimant.has_told(peer)) {
-                self.tried_at.insert(peer, now);
-                cx.ask(peer, VOTE_NONCE);
             }
         }
     }
@@ -434,9 +409,6 @@ impl Grants {
         let (now, members) = (cx.now, cx.members);
         self.forget_lapsed(now, members);
         self.revoke_forgotten(cx);
-        if self.needs_voters {
-            self.support.on_tick(now, links);
-        }
         let mut renewed = BTreeSet::new();
         for link in links.all.iter().filter(|link| link.is_live) {
             if let Some(held) = self.held.get_mut(&link.peer).filter(|it| it.is_renewed) {
@@ -445,9 +417,9 @@ impl Grants {
                 renewed.extend(Some(link.peer).filter(|_| !self.voters.is_empty()));
             }
         }
-        let is_short = self.needs_votes && !self.are_held(now, members.slot(), members);
-        self.votes.are_contested |= self.needs_votes && !is_short;
-        self.short_since = is_short.then(|| self.short_since.unwrap_or(now));
+        if cx.claimant.intent() == Intent::None {
+            return;
+        }
         self.ask_for_grants(cx, &renewed, is_active);
         self.keep_links(cx, links);
         let slot = members.slot();
@@ -455,10 +427,20 @@ impl Grants {
             && !members.follows_clock()
             && self.are_held(now, slot, members)
             && self.leave_free(slot, false, members)
-            && self.has_votes(slot, members)
         {
             cx.claimant.on_holding(slot);
         }
+    }
+
+    /// All that this process must not sign by the current set's grants, unless another voter could still free some of it.
+    pub fn withheld(&self, members: &Membership) -> Option<Taken> {
+        let first_slot = members.current_epoch().first_slot();
+        let by_peers = match self.voters.get(&first_slot) {
+            _ if self.is_sampled(members.slot(), members) => self.sampled.taken(),
+            Some(voters) if voters.peers().next().is_none() => Taken::default(),
+            voters => self.least_taken(first_slot, voters?, members)?,
+        };
+        Some(taken::union(self.floor, by_peers))
     }
 
     /// The least that any quorum in the set of `first_slot` withholds. It binds this disk for good, so there is none
@@ -494,7 +476,7 @@ impl Grants {
 
     fn ask_for_grants(&mut self, cx: &mut Cx, renewed: &BTreeSet<PeerId>, is_active: bool) {
         let (now, members, linked) = (cx.now, cx.members, cx.linked);
-        let mut due = BTreeMap::new();
+        let mut due = BTreeMap::<_, (bool, bool)>::new();
         for (&slot, voters) in &self.voters {
             let has_quorum = self.is_quorum(slot, members, |peer, _| renewed.contains(&peer));
             let is_contested =
@@ -514,30 +496,31 @@ impl Grants {
                     }),
                     None => !has_quorum || (wants_all && voters.includes(peer)),
                 };
-                let is_unheard = self.needs_voters
-                    && voters.includes(peer)
-                    && (self.tried_at.get(&peer) < self.refused_at.as_ref()
-                        || !self.support.has_heard(peer, Time::ZERO));
-                if has_won || is_lacking || is_unheard {
-                    *due.entry(peer).or_default() |= has_won;
+                if has_won || is_lacking {
+                    let (won, quorum) = due.entry(peer).or_default();
+                    (*won, *quorum) = (*won || has_won, *quorum || has_quorum);
                 }
             }
         }
-        for (peer, has_won) in due {
+        for (peer, (has_won, has_quorum)) in due {
             let tried_at = self.tried_at.get(&peer).copied();
-            if !cx.claimant.awaits(peer) && tried_at.is_none_or(|at| now - at >= RETRY) {
-                // The validator's own slot may be behind when it revokes the last holder's grant.
-                if has_won || tried_at.is_some() {
-                    let claim = cx.claimant.claim(peer, members, has_won);
-                    cx.send(peer, Signing::Claim { claim });
-                }
-                self.tried_at.insert(peer, now);
-                cx.ask(peer, self.nonce);
+            if cx.claimant.awaits(peer) || tried_at.is_some_and(|at| now - at < RETRY) {
+                continue;
             }
+            // Each question has a claim, since the voter's own slot may be behind when it revokes the last holder's grant.
+            let mut claim = cx.claimant.claim(peer, members);
+            // A quorum's grants show that the key has left its guard, while this voter was away.
+            if has_quorum && claim.intent == Intent::Unguarded && self.refusals.says_guarded(peer) {
+                claim.intent = Intent::Promoted;
+            }
+            let is_renewal = self.held.get(&peer).is_some_and(|it| now < it.lease_end);
+            cx.send(peer, Signing::Claim { claim: Claim { has_won, is_renewal, ..claim } });
+            self.tried_at.insert(peer, now);
+            cx.ask(peer, self.nonce);
         }
     }
 
-    /// Keeps a link to each voter. In a small set the live path does that soon enough, unless a takeover waits.
+    /// Keeps a link to each voter. In a small set the live path does that soon enough, unless a twin may have it.
     fn keep_links(&mut self, cx: &mut Cx, links: &Links) {
         let mut absent = Vec::new();
         let sought = self.voters.values().filter(|it| self.needs_voters || it.are_of_large_set());

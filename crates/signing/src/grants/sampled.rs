@@ -53,8 +53,8 @@ impl Sampled {
     /// Forgets what witnesses have guessed of the holders that are in the `past`.
     pub fn settle(&mut self, past: &Past, members: &Membership) {
         self.said.retain(|_, terms| match terms {
-            Terms::Held { holder, left_in } => {
-                !taken::is_known(past, holder.process, *left_in, members)
+            Terms::Held { process, left_in, .. } => {
+                !taken::is_known(past, *process, *left_in, members)
             }
             Terms::Granted { offer, .. } => {
                 taken::settle(offer, past, members);

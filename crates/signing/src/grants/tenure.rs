@@ -3,39 +3,33 @@
 //! | the key goes to | once the last holder's lease is over? | and not for |
 //! |---|---|---|
 //! | any process, if the key's [past](taken) has the holder | no | what was signed |
+//! | an heir, if the holder wrote to their disk that it had stopped | no | |
 //! | a copy of the holder's disk, made after its stop | no | what the original could sign with other grants |
-//! | an heir on the holder's socket, directory or machine | no, the holder has ended | |
-//! | another heir, which may be a snapshot | yes | by the clock, what the holder could sign |
-//! | another process on the holder's socket | no, the holder has ended | what it could sign, until all witnesses answer |
+//! | an heir that has *replaced* the holder | no | |
+//! | another process that has replaced it | no | what it could sign, until all witnesses answer |
+//! | another heir at the holder's address, as after a reboot | yes | by the clock, what the holder could sign |
+//! | a process with the holder's shared guard | no | the guard decides |
 //! | any other process | yes | what the holder could sign |
 //!
-//! A holder that needs votes has no lease, since it can sign only what it has been given.
+//! A process has replaced the holder if this validator sees it at the holder's address, with no NAT or sentry between.
+//! An address can also move to another host, so the host's own names for the socket or the directory must be equal too.
+//! Those names alone show nothing, since clones share them.
 
-use swell_types::wire::grants::{
-    Claim, Grant, Holder, Lease, Offer, Past, Predecessor, Rival, Taken,
-};
+use swell_types::wire::grants::{Claim, Fate, Grant, Offer, Past, Predecessor, Rival, Seen, Taken};
 use swell_types::{Membership, Slot};
 
 use super::taken;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Tenure {
-    pub holder: Holder,
-    /// What the holder may have signed without votes. Absent while it needs none.
-    before_votes: Option<Taken>,
-    pub offer: Offer,
-    /// The slots of the key's slices that this process has seen.
-    pub streamed: Taken,
-    /// The latest slot in which the holder is known to have had a link here, by its own count or this node's.
-    pub heard_in: Slot,
-}
 
 /// What a voter knows when a process claims a key.
 pub(super) struct Case<'a> {
     pub members: &'a Membership,
     pub claim: &'a Claim,
+    /// Where the voter sees that process.
+    pub seen: Seen,
     /// The past of the key's last release.
     pub released: Option<&'a Past>,
+    /// The slots of the key's slices that this process has seen.
+    pub streamed: Taken,
     /// The highest slot that this node has been in.
     pub reached: Slot,
     /// The latest slot in which the last holder can have had a link here.
@@ -43,90 +37,66 @@ pub(super) struct Case<'a> {
     pub may_have_lease: bool,
 }
 
-impl Tenure {
-    pub fn read(grant: Grant, (heard_in, predecessor): (Slot, Option<Predecessor>)) -> Self {
-        let Grant { holder, before_votes, taken, rival, .. } = grant;
-        let offer = Offer { predecessor, taken, rival };
-        Self { holder, before_votes, offer, streamed: Taken::default(), heard_in }
-    }
-
-    pub fn stored(&self) -> (Grant, (Slot, Option<Predecessor>)) {
-        let Self { holder, before_votes, offer, heard_in, .. } = *self;
-        let Offer { predecessor, taken, rival } = offer;
-        (Grant { holder, before_votes, reserved: None, taken, rival }, (heard_in, predecessor))
-    }
-}
-
 impl Case<'_> {
-    /// The tenure that the claim gets after the `last`, unless it must wait for that holder's lease.
-    pub fn next(&self, last: Option<Tenure>) -> Option<Tenure> {
-        let (claim, streamed) = (self.claim, last.map(|it| it.streamed).unwrap_or_default());
-        let new = |offer| Tenure {
-            holder: claim.holder,
-            before_votes: None,
-            offer,
-            streamed,
-            heard_in: 0,
+    /// The grant that the claim gets after the `last`, unless it must wait for that holder's lease.
+    pub fn next(&self, last: Option<Grant>) -> Option<Grant> {
+        let claim = self.claim;
+        let (mut offer, heard_in) = match last {
+            Some(last) if last.holder == claim.holder => (last.offer, last.heard_in),
+            Some(last) => (self.offer_after(last)?, 0),
+            None => Default::default(),
         };
-        let mut tenure = match last {
-            Some(last) if last.holder == claim.holder => last,
-            Some(last) => new(self.offer_after(last)?),
-            // This node may have lost its disk.
-            None if claim.had_twin => new(Offer { rival: Rival::Votes, ..Offer::default() }),
-            None => new(Offer::default()),
-        };
-        if claim.needs_votes {
-            let early_in = (claim.last_used > Some(claim.slot)).then_some(claim.slot);
-            let taken = Taken { until: Some(claim.slot), early_in, ..Taken::default() };
-            tenure.before_votes.get_or_insert(taken);
-        }
-        let offer = &mut tenure.offer;
-        self.pasts().for_each(|past| taken::settle(offer, past, self.members));
+        self.pasts().for_each(|past| taken::settle(&mut offer, past, self.members));
         if claim.has_won {
-            *offer =
+            offer =
                 Offer { taken: taken::union(offer.taken, claim.past.taken), ..Offer::default() };
         }
         offer.taken = self.corrected(offer.taken);
         offer.predecessor.iter_mut().for_each(|it| it.guess = self.corrected(it.guess));
-        Some(tenure)
+        let (holder, guard) = (claim.holder, claim.intent.guard());
+        Some(Grant { holder, seen: self.seen, guard, offer, heard_in })
+    }
+
+    /// True if the claim names the shared guard of this grant's holder.
+    pub fn shares_guard(&self, last: &Grant) -> bool {
+        last.guard.is_some() && last.guard == self.claim.intent.guard()
     }
 
     fn pasts(&self) -> impl Iterator<Item = &Past> {
         self.released.into_iter().chain([&self.claim.past])
     }
 
-    fn offer_after(&self, last: Tenure) -> Option<Offer> {
+    fn offer_after(&self, last: Grant) -> Option<Offer> {
         let Self { members, claim, left_in, .. } = *self;
-        let (process, is_replaced) =
-            (last.holder.process, last.holder.socket == claim.holder.socket);
-        let ancestor = claim.ancestors.0.iter().find(|it| it.0 == process);
+        let process = last.holder.process;
+        let fate = claim.ancestors.0.iter().find(|it| it.0 == process).map(|it| it.1);
         let (is_heir, is_copied) =
-            (ancestor.is_some() && !claim.is_copy, ancestor.is_some() && claim.is_copy);
+            (fate.is_some() && !claim.is_copy, fate.is_some() && claim.is_copy);
         let known = self.pasts().find(|it| taken::is_known(it, process, left_in, members));
-        let has_ended = known.is_some() || is_replaced || ancestor.is_some_and(|it| it.1);
-        let said = claim.twin.filter(|it| it.0 == process).map(|it| it.1);
-        let lease = last.before_votes.map(|_| Lease::Used).or(said).unwrap_or(Lease::Kept);
-        if lease == Lease::Kept && !has_ended && self.may_have_lease {
+        let is_at_address = matches!(last.seen, Seen::At { .. }) && last.seen == self.seen;
+        let is_replaced = is_at_address
+            && (last.holder.socket == claim.holder.socket || fate == Some(Fate::Unlocked));
+        let has_ended = known.is_some() || is_replaced || fate == Some(Fate::Stopped);
+        if !has_ended && !self.shares_guard(&last) && self.may_have_lease {
             return None;
         }
-        let rival = match lease {
-            _ if is_heir && (has_ended || lease == Lease::Kept) => Rival::None,
-            Lease::Kept if is_replaced => Rival::Replaced,
-            _ if known.is_some() || is_copied => Rival::Stopped,
-            Lease::Kept => Rival::Lease,
-            _ => Rival::Votes,
+        let has_stayed = is_at_address || last.seen == Seen::Unrecorded;
+        let rival = match is_heir {
+            true if has_ended || has_stayed => Rival::None,
+            _ if is_replaced => Rival::Replaced,
+            _ if has_ended || self.shares_guard(&last) => Rival::Stopped,
+            _ => Rival::Lease,
         };
         let mut offer = last.offer;
         self.pasts().for_each(|past| taken::settle(&mut offer, past, members));
-        let is_inherited =
-            (is_heir && (has_ended || !members.follows_clock())) || (is_copied && known.is_some());
-        let signed = (is_inherited || lease == Lease::Unused).then(Taken::default);
-        if let Some(signed) = signed.or(known.map(|it| it.taken)) {
+        let is_inherited = (is_heir && (has_ended || (has_stayed && !members.follows_clock())))
+            || (is_copied && known.is_some());
+        if let Some(signed) = is_inherited.then(Taken::default).or(known.map(|it| it.taken)) {
             let (taken, rival) = (taken::union(offer.taken, signed), offer.rival.max(rival));
             return Some(Offer { taken, rival, ..offer });
         }
-        let guess =
-            offer.predecessor.iter().map(|it| it.guess).fold(self.guess(last), taken::union);
+        let guess = self.guess(last, is_replaced);
+        let guess = offer.predecessor.iter().map(|it| it.guess).fold(guess, taken::union);
         Some(Offer {
             predecessor: Some(Predecessor {
                 process,
@@ -141,17 +111,12 @@ impl Case<'_> {
     }
 
     /// All that the `last` holder could have signed by now.
-    fn guess(&self, last: Tenure) -> Taken {
-        let present = Some(taken::present(self.members).max(self.reached).max(self.claim.slot));
-        let none = Taken::default();
-        match last.before_votes {
-            _ if last.holder.socket == self.claim.holder.socket => {
-                Taken { lost_in: present, ..last.streamed }
-            }
-            Some(before) if !self.members.follows_clock() => {
-                taken::union(before, Taken { until: present, ..none })
-            }
-            _ => Taken { early_in: present, ..none },
+    fn guess(&self, last: Grant, is_replaced: bool) -> Taken {
+        let present = taken::present(self.members).max(self.reached).max(self.claim.slot);
+        let present = Some(present.max(last.heard_in));
+        match is_replaced {
+            true => Taken { lost_in: present, ..self.streamed },
+            false => Taken { early_in: present, ..Taken::default() },
         }
     }
 

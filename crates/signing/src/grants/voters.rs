@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use swell_types::{Epoch, PeerId, PublicKey, Validator, quorum};
 
-/// A process with a twin keeps a link to each voter. With 30% of a large set's stake offline, one key in
+/// A process that has met a twin keeps a link to each voter. With 30% of a large set's stake offline, one key in
 /// about 1,500 lacks a majority of so many.
 const MAX_VOTERS: usize = 64;
 /// Blocks must flow with 30% of the validators offline, even if those hold most of the stake.
@@ -63,11 +63,6 @@ impl Voters {
     /// True for every validator of the set, voter or not.
     pub fn is_in_set(&self, peer: PeerId) -> bool {
         self.epoch.validator(peer).is_some()
-    }
-
-    /// True if the set has more validators that could vote.
-    pub fn are_sampled(&self) -> bool {
-        self.are_sampled
     }
 
     pub fn are_of_large_set(&self) -> bool {

@@ -18,7 +18,7 @@ mod answer;
 mod gap;
 mod questions;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -136,8 +136,8 @@ impl Inquiry {
         }
     }
 
-    /// Takes over from the `last` inquiry of a process that needs votes. That inquiry has shown what earlier
-    /// processes signed, and the votes keep a twin's slots apart. So no witness has missed a signature that matters.
+    /// Takes over from the `last` inquiry of a process that has asked its voters. That inquiry has shown what earlier
+    /// processes signed, and the grants keep a twin's slots apart. So no witness has missed a signature that matters.
     pub fn follow(&mut self, last: &Self, members: &Membership) {
         let is_clear = last.has_answers() && last.clears(members.slot(), members);
         self.knows_from = last.knows_from.or(is_clear.then_some(members.slot()));
@@ -185,6 +185,16 @@ impl Inquiry {
             }
             _ => false,
         }
+    }
+
+    /// True if the answers so far show that this key may have signed `slot`.
+    pub fn shows(&self, slot: Slot, members: &Membership) -> bool {
+        members.epoch_of(slot).is_some_and(|epoch| self.is_shown_credibly(slot, epoch, members))
+    }
+
+    /// The validators that have answered.
+    pub fn answered(&self) -> BTreeSet<PeerId> {
+        self.answers.keys().copied().collect()
     }
 
     /// One witness is believed for a retention before a span's last header. A liar could pair an old header

@@ -1,26 +1,15 @@
 //! What the signer does about a twin's beacons. [`twins`] has the rules.
 
-use std::collections::BTreeMap;
-
-use swell_types::wire::grants::{Holder, Lease, Role};
-use swell_types::wire::signing::{Beacon, Moment, Presence, Rank};
-use swell_types::{Membership, PeerId, Time};
+use rand::Rng;
+use swell_types::wire::List;
+use swell_types::wire::grants::{Intent, Past, Role, Ticket};
+use swell_types::wire::signing::{Beacon, Presence, Rank, Service};
+use swell_types::{GuardMode, Membership, PeerId, Time};
 
 use super::{Signer, State, cx};
-use crate::twins::{self, Echoes, Heartbeat, Reaction};
+use crate::twins::{self, Heard, STANDBY};
 use crate::witness::OPEN_GAP;
 use crate::{Cx, Output};
-
-/// What this process has last heard of its twin.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Contact {
-    /// The last beacon that each peer has passed on.
-    pub relayed: BTreeMap<PeerId, Moment>,
-    /// When this process sent the latest beacon that a twin has answered, and which twin that was.
-    echoed: Option<(Time, [u8; 16])>,
-    /// The last twin that has said that it stops.
-    ended: Option<[u8; 16]>,
-}
 
 impl Signer {
     /// A peer asks for this process's beacon, or passes on one that it says is a twin's.
@@ -38,96 +27,133 @@ impl Signer {
             return;
         }
         self.wake(now, members);
-        let sent = Moment { process: self.process, nanos: now.as_nanos() };
-        let has_had_key = self.has_held_grants || self.claimant.is_returning();
-        let rank = match self.state {
-            State::Standby { .. } => Rank::Standby,
-            _ if self.has_evidence(now) && self.has_held_grants => Rank::Active,
-            _ if has_had_key && self.claimant.role != Role::Spare => Rank::Returning,
-            _ => Rank::Starting,
+        let Some(Beacon { presence: twin, .. }) = twin else {
+            return self.send_beacon(peer, self.presence(now, members));
         };
-        let twin = twin.map(|beacon| &beacon.presence);
-        if let Some(twin) = twin.filter(|twin| twin.sent.process != self.process) {
-            self.contact.relayed.insert(peer, twin.sent);
-            self.heartbeat.get_or_insert_with(|| Heartbeat::new(now));
-        }
-        // Only an echo shows that a twin lives. Any peer could repeat a beacon of an earlier process.
-        if let Some(twin) = twin.filter(|twin| twins::is_echo_of(twin, self.process)) {
-            let sent_at = twin.echo.map_or(Time::ZERO, |echo| Time::from_nanos(echo.nanos));
-            self.claimant.on_twin(Holder::of_nonce(twin.sent.process), twin.lease, sent_at);
-            let cx = cx!(self, now, members);
-            self.grants.update_voters(cx);
-            self.on_echo(members, twin, sent_at, rank);
-        }
-        if twin.is_some_and(|twin| twin.lease == Lease::Ended) {
-            return;
-        }
-        let gives_way = self.grants.gives_way(now);
-        let react = |twin| match gives_way {
-            true => twins::give_way(sent, self.inquired_at, twin),
-            false => twins::react(sent, rank, self.inquired_at, twin),
-        };
-        let reply = match twin.map_or(Reaction::Reply, react) {
-            Reaction::Ignore => None,
-            Reaction::Reply => Some(rank),
-            Reaction::Inquire => {
-                self.on_active_twin(now);
-                self.inquire(now, members);
-                None
-            }
-            Reaction::Yield(until) => {
-                self.stand_by(now, until);
-                let is_due = twin.is_some_and(|twin| self.echoes.take(now, twin.sent.process));
-                // A winner must know that the loser has been signing.
-                is_due.then_some(if rank == Rank::Active && !gives_way {
-                    rank
-                } else {
-                    Rank::Standby
-                })
-            }
-        };
-        if let Some(rank) = reply {
-            let (echo, lease) = (twin.map(|twin| twin.sent), self.claimant.lease());
-            let presence = Presence { sent, rank, echo, lease };
-            let beacon = Beacon::sign(&self.config.chain, &self.config.key, presence);
-            self.outputs.push_back(Output::Beacon(peer, beacon.into()));
+        let heard = self.twins.hear(now, peer, twin);
+        self.on_handover(now, members, twin.successor);
+        let own = Presence { echo: Some(twin.sent), ..self.presence(now, members) };
+        match heard {
+            Heard::Call => self.send_beacon(peer, own),
+            Heard::Echo(at) => self.on_echo(now, members, peer, (own, twin), at),
+            Heard::Farewell if self.is_standby(now) => self.inquire(now, members),
+            Heard::Farewell | Heard::Nothing => {}
         }
     }
 
-    /// A twin has answered a beacon that this process `sent_at` that time. Beacons may come in any order.
-    fn on_echo(&mut self, members: &Membership, twin: &Presence, sent_at: Time, rank: Rank) {
-        let (Contact { echoed, ended, .. }, process) = (&mut self.contact, twin.sent.process);
-        *echoed = Some((sent_at, process)).max(*echoed);
-        if echoed.is_some_and(|it| it.1 != process) || *ended == Some(process) {
-            return;
+    /// A twin has answered a beacon that this process sent `at` that time.
+    fn on_echo(
+        &mut self,
+        now: Time,
+        members: &Membership,
+        peer: PeerId,
+        (own, twin): (Presence, &Presence),
+        at: Time,
+    ) {
+        self.claimant.on_twin(twin.sent.process);
+        if let Some((process, taken)) = twin.released.filter(|it| !self.claimant.knows(&it.0)) {
+            self.claimant.on_release(&Past { released: List(vec![process]), held_in: None, taken });
         }
-        let has_yielded = twin.rank == Rank::Standby && rank != Rank::Standby;
-        if twin.lease == Lease::Ended {
-            *ended = Some(process);
-            self.claimant.role = if has_yielded { Role::Sole } else { Role::Active };
-        } else if has_yielded && sent_at >= self.inquired_at {
-            self.grants.on_yielded(sent_at, members);
-            self.claimant.role = Role::Active;
-        } else if self.claimant.role == Role::Sole {
-            self.claimant.role = Role::Active;
+        self.grants.update_voters(cx!(self, now, members));
+        if !twins::wins(&Presence { rank: self.rank(now, members), ..own }, twin) {
+            self.stand_by(now, members, at + STANDBY, twin.rank);
+            if self.twins.is_echo_due(now, twin.sent.process) {
+                let Presence { echo, service, .. } = own;
+                self.send_beacon(peer, Presence { echo, service, ..self.presence(now, members) });
+            }
+        } else if own.rank != Rank::Standby {
+            match twin.service {
+                Service::None => {}
+                Service::Links => self.on_served_twin(now),
+                Service::Blocks => {
+                    self.on_served_twin(now);
+                    self.inquire(now, members);
+                }
+            }
+            if twin.rank != Rank::Standby {
+                self.send_beacon(peer, own);
+            }
         }
+        self.witness.grantor.save(cx!(self, now, members));
     }
 
-    /// A twin may have signed any slot so far, and may have signed receipts for others' blocks.
-    fn on_active_twin(&mut self, now: Time) {
+    fn stand_by(&mut self, now: Time, members: &Membership, end: Time, winner: Rank) {
+        // The loser gives its grants back, or twins that start together would wait out each other's leases.
+        if !self.is_standby(now) && self.claimant.has_claimed() {
+            self.twins.released =
+                Some((self.claimant.holder.process, self.legacy(members).0.taken));
+            self.claimant.succeed(self.rng.random());
+        }
         self.grants.forfeit();
         self.witness.on_replaceable(now);
+        let State::Standby { until } = &mut self.state else {
+            self.state = State::Standby { until: end };
+            self.twins.begin_phase();
+            return self.outputs.push_back(Output::Missed(OPEN_GAP));
+        };
+        *until = end.max(*until);
+        // A winner that has never had the key may fail to get it, and then this process should still try.
+        if winner >= Rank::Returning
+            && self.config.guard_mode == GuardMode::Peers
+            && self.claimant.intent() != Intent::None
+        {
+            self.claimant.role = Role::Spare { ticket: self.rng.random(), successor: None };
+        }
     }
 
-    fn stand_by(&mut self, now: Time, lease_end: Time) {
-        self.on_active_twin(now);
-        (self.is_spare, self.claimant.role) = (true, Role::Spare);
-        if let State::Standby { until } = &mut self.state {
-            *until = lease_end.max(*until);
-        } else {
-            self.state = State::Standby { until: lease_end };
-            self.echoes = Echoes::default();
-            self.outputs.push_back(Output::Missed(OPEN_GAP));
+    /// The key has signed that it goes to the spare with this ticket.
+    pub(super) fn on_handover(&mut self, now: Time, members: &Membership, to: Option<Ticket>) {
+        if to.is_some() && to == self.claimant.ticket() {
+            self.claimant.take_over(Role::Successor);
+            self.inquire(now, members);
+            self.witness.grantor.save(cx!(self, now, members));
         }
+    }
+
+    /// The rank that this process has, or would have if it did not stand by.
+    fn rank(&self, now: Time, members: &Membership) -> Rank {
+        let (shared, has_evidence) = (&self.claimant.shared, self.has_evidence(now));
+        match (self.config.guard_mode, self.claimant.role) {
+            (GuardMode::Shared(_), _) if shared.revision().is_some() => {
+                if shared.enrolment().is_some() { Rank::Leased } else { Rank::Chosen }
+            }
+            (GuardMode::Shared(_), _) if has_evidence => Rank::Returning,
+            (GuardMode::Local, _) if has_evidence => Rank::Active,
+            (GuardMode::Shared(_) | GuardMode::Local, _) => Rank::Starting,
+            (_, Role::Spare { .. } | Role::Guarded) => Rank::Spare,
+            _ if self.has_key(now, members) && self.granted_in.is_some() => Rank::Active,
+            (_, Role::Promoted | Role::Successor) => Rank::Chosen,
+            (_, Role::Active) => Rank::Returning,
+            (_, Role::New) => Rank::Starting,
+        }
+    }
+
+    /// What this process says of itself, unasked.
+    pub(super) fn presence(&self, now: Time, members: &Membership) -> Presence {
+        let rank = if self.is_standby(now) { Rank::Standby } else { self.rank(now, members) };
+        let service = match &self.state {
+            State::Inquiring(_) if rank >= Rank::Active => Service::Blocks,
+            State::Inquiring(it) if it.has_answers() => Service::Links,
+            _ => Service::None,
+        };
+        let granted_in = self
+            .granted_in
+            .filter(|_| rank == Rank::Active && self.config.guard_mode == GuardMode::Peers);
+        Presence {
+            sent: self.twins.moment(now),
+            rank,
+            revision: self.claimant.shared.revision().or(granted_in).unwrap_or(0),
+            echo: None,
+            service,
+            released: self.twins.released,
+            ticket: self.claimant.ticket(),
+            successor: self.claimant.successor(),
+            is_last: false,
+        }
+    }
+
+    pub(super) fn send_beacon(&mut self, peer: PeerId, presence: Presence) {
+        let beacon = Beacon::sign(&self.config.chain, &self.config.key, presence);
+        self.outputs.push_back(Output::Beacon(peer, beacon.into()));
     }
 }

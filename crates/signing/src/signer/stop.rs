@@ -3,33 +3,35 @@
 use rand::Rng;
 use swell_types::seam::Report;
 use swell_types::wire::Control;
-use swell_types::wire::grants::{Lease, Release, Role};
-use swell_types::wire::signing::{Beacon, Moment, Presence, Rank, Signing};
-use swell_types::{Membership, PeerId, Time};
+use swell_types::wire::grants::{GrantFile, Intent, Past, Release, Role};
+use swell_types::wire::signing::{Presence, Signing};
+use swell_types::{GuardMode, Membership, PeerId, Time};
 
 use super::{Signer, State, cx};
+use crate::grants::lineage::Disk;
 use crate::{Cx, Output};
 
 impl Signer {
-    /// This process will sign nothing more. It gives its key back, and with told slots it asks for the keys of
+    /// This process will sign nothing more. It gives its key back, or hands it to a spare that stands by. With told slots it asks for the keys of
     /// the peers that it leaves alone.
     pub fn on_stopping(&mut self, now: Time, members: &Membership) {
-        let oldest = members.calendar().before(members.slot(), members.leeway() - 1);
-        let is_final = match &self.state {
-            State::Inquiring(it) => !self.start.withholds(oldest, it, members, &self.config),
-            State::Standby { .. } => false,
-            State::Follower | State::Stopping { .. } => return,
-        };
-        let mut past = self.claimant.legacy(members);
-        if let (Some(Rank::Active), Some((spare, _))) = (self.tell_twin(now), self.claimant.twin) {
-            past.leave_to(spare);
+        if matches!(self.state, State::Follower | State::Stopping { .. }) {
+            return;
         }
-        if !is_final {
-            past.taken.early_in = past.taken.early_in.max(Some(members.slot()));
+        let (past, is_final) = self.legacy(members);
+        let has_claimed = self.claimant.intent() != Intent::None;
+        let is_by_peers = has_claimed && self.config.guard_mode == GuardMode::Peers;
+        let successor = self.twins.waiting_spare(now).filter(|_| is_by_peers);
+        if successor.is_some() {
+            self.claimant.role = Role::Spare { ticket: self.rng.random(), successor };
         }
-        let release = Release::sign(&self.config.chain, &self.config.key, past);
+        let presence = Presence { is_last: true, ..self.presence(now, members) };
+        for (peer, echo) in self.twins.relays() {
+            self.send_beacon(peer, Presence { echo: Some(echo), ..presence });
+        }
+        let release = Release::sign(&self.config.chain, &self.config.key, past, successor);
         let cx = cx!(self, now, members);
-        for &peer in &self.linked {
+        for &peer in self.linked.iter().filter(|_| has_claimed) {
             cx.send(peer, Signing::Release { release: release.clone() });
         }
         if !members.follows_clock() {
@@ -38,6 +40,17 @@ impl Signer {
         }
         self.state = State::Stopping { is_final };
         self.save_at_stop(is_final);
+    }
+
+    /// The past of the next process, and whether this one knows of all that its key has signed.
+    pub(super) fn legacy(&self, members: &Membership) -> (Past, bool) {
+        let oldest = members.calendar().before(members.slot(), members.leeway() - 1);
+        let is_final = matches!(&self.state, State::Inquiring(it) if !self.start.withholds(oldest, it, members, &self.config));
+        let mut past = self.claimant.legacy(members);
+        if !is_final {
+            past.taken.early_in = past.taken.early_in.max(Some(members.slot()));
+        }
+        (past, is_final)
     }
 
     /// True while a process that stops has yet to hear from some peers.
@@ -51,43 +64,27 @@ impl Signer {
         let (slot, cx) = (members.slot(), cx!(self, now, members));
         if members.follows_clock() || !self.parting.insert(peer) {
             return;
-        } else if self.parting != self.linked || !cx.claimant.has_held() {
+        } else if self.parting != self.linked
+            || !cx.claimant.has_held()
+            || cx.config.guard_mode != GuardMode::Peers
+        {
             return cx.send(peer, Signing::Kept);
         }
         let is_sampled = self.grants.is_sampled(slot, members);
-        let can_sign = cx.claimant.needs_votes || self.grants.are_held(now, slot, members);
+        let can_sign = self.grants.are_held(now, slot, members);
         let kept = (can_sign && !is_sampled).then_some(slot);
         let mut past = cx.claimant.legacy(members);
         past.taken.until = past.taken.until.max(kept);
-        let release = Release::sign(&self.config.chain, &self.config.key, past);
+        let release = Release::sign(&self.config.chain, &self.config.key, past, None);
         for &peer in &self.linked {
             cx.send(peer, Signing::Release { release: release.clone() });
         }
         self.grants.on_release(now, kept);
         self.claimant.succeed(self.rng.random());
-        self.process = self.claimant.holder.nonce(self.process);
+        self.claimant.lineage.disk = Disk::Proven;
         if is_sampled {
             self.inquire(now, members);
         }
-    }
-
-    /// Leaves the key to a spare that stands by. A spare's twin takes itself to be the only process, so the spare's
-    /// disk starts again as a new one. Gives the rank of the last beacon, which may be lost.
-    fn tell_twin(&mut self, now: Time) -> Option<Rank> {
-        let has_spare = self.grants.support.yielded_at(now).is_some();
-        let rank;
-        (rank, self.claimant.role) = match self.claimant.role {
-            Role::Spare if self.is_standby(now) => (Rank::Standby, Role::New),
-            Role::Active if has_spare => (Rank::Active, Role::Retired),
-            _ => return None,
-        };
-        let sent = Moment { process: self.process, nanos: now.as_nanos() };
-        for (&peer, &echo) in &self.contact.relayed {
-            let presence = Presence { sent, rank, echo: Some(echo), lease: Lease::Ended };
-            let beacon = Beacon::sign(&self.config.chain, &self.config.key, presence);
-            self.outputs.push_back(Output::Beacon(peer, beacon.into()));
-        }
-        Some(rank)
     }
 
     pub(super) fn on_last_report(
@@ -114,7 +111,7 @@ impl Signer {
     }
 
     fn save_at_stop(&mut self, is_final: bool) {
-        self.outputs
-            .extend(self.witness.grantor.file(&self.claimant, is_final).map(Output::Grants));
+        let own = GrantFile { is_final, ..self.claimant.file(&self.config, true) };
+        self.outputs.extend(self.witness.grantor.file(own).map(Output::Grants));
     }
 }

@@ -10,10 +10,7 @@ fn miss(net: &mut Net, slot: Slot, witnesses: impl IntoIterator<Item = usize>) {
 
 /// Ends node 0's links to these peers.
 pub fn unlink(net: &mut Net, peers: impl IntoIterator<Item = usize>) {
-    for (a, b) in peers.into_iter().flat_map(|peer| [(0, peer), (peer, 0)]) {
-        net.links.remove(&(a, b));
-        net.report(a, Report::LinkDown(PeerId(b as u32)));
-    }
+    peers.into_iter().for_each(|peer| net.cut(0, peer));
 }
 
 /// Node 0 has just started in slot 10, on a chain that has blocks.
@@ -80,18 +77,6 @@ fn a_vote_outlasts_its_link() {
 }
 
 #[test]
-fn a_voter_that_was_asked_too_soon_votes_when_it_is_told_the_slot() {
-    let (mut net, _) = pair(4, 4, false);
-    for index in 0..4 {
-        let Node { signer, members, .. } = &mut net.nodes[index];
-        members.begin_slot(net.now, 11);
-        signer.on_chain(net.now, members);
-        net.deliver(index);
-        assert_eq!(net.signs(11), index >= 2);
-    }
-}
-
-#[test]
 fn a_gap_that_ends_in_a_false_slot_is_cut_back_on_the_disk_too() {
     let mut net = started(4);
     miss(&mut net, 1_000_001, 1..3);
@@ -149,11 +134,12 @@ fn voters_that_restart_and_guess_their_slot_do_not_give_it_to_both_twins() {
     (1..3).for_each(|index| net.wipe(index));
     net.wipe(0);
     net.nodes[0] = spare;
+    net.promote(0);
     net.run(20.0);
-    for slot in [11, 12] {
+    for slot in [11, 12, 13] {
         net.begin(slot);
         net.run(2.0);
-        assert_eq!(net.signs(slot), slot == 12);
+        assert_eq!(net.signs(slot), slot == 13);
     }
 }
 
@@ -223,16 +209,16 @@ fn known_issue_a_voter_that_lies_gives_a_slot_to_both_twins() {
     let (mut net, spare) = pair(4, 4, false);
     net.reachable = |_| false;
     unlink(&mut net, [3]);
-    net.begin(11);
+    net.begin(12);
     net.run(0.5);
-    assert!(net.signs(11));
+    assert!(net.signs(12));
     // Validator 2 is on both sides of the partition.
     let mut rest = Net { now: net.now, ..started(4) };
     take_over(&mut rest, spare, 2..4);
     rest.run(10.0);
-    rest.begin(11);
+    rest.begin(12);
     rest.run(0.5);
-    assert!(!rest.signs(11), "both sign");
+    assert!(!rest.signs(12), "both sign");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! A key passes from one process to the next only through its peers' synced grants.
 
 use swell_signing::{LEASE, REVOCATION};
-use swell_types::wire::grants::{Holder, Offer, Rival, Taken, Terms};
+use swell_types::wire::grants::{Offer, Rival, Taken, Terms};
 
 use super::gaps::{started, unlink};
 use super::takeovers::{pair, take_over};
@@ -25,6 +25,8 @@ fn a_spare_refuses_a_slot_that_its_twin_began_to_sign_early_before_they_met() {
         let mut spare = net.process(0);
         twins::introduce(&mut net.nodes[0], &mut spare, net.now);
         net.run(0.25);
+        twins::meet(&mut net.nodes[0], &mut spare, net.now);
+        net.stop_beside(0, &mut spare);
         take_over(&mut net, spare, 1..4);
         net.begin(11);
         net.run(2.0);
@@ -41,7 +43,7 @@ fn a_spare_that_restarts_still_refuses_the_slot_of_its_twin() {
     net.begin(10);
     net.link(0, 1..4);
     net.run(12.0);
-    assert_eq!([net.signs(10), net.signs(11)], [false, true]);
+    assert_eq!([10, 11, 12].map(|slot| net.signs(slot)), [false, false, true]);
 }
 
 #[test]
@@ -60,10 +62,10 @@ fn a_spare_that_starts_during_a_partition_signs_only_after_its_twin_has_stopped(
             signed.extend([slot, slot + 1].into_iter().filter(|&it| net.signs(it)));
             let Node { signer, members, .. } = &net.nodes[0];
             let is_offered = signer.is_ready(net.now, members) && !signer.is_used(members, slot);
-            assert_eq!(is_offered, net.signs(slot));
+            assert_eq!(is_offered, signer.will_sign(net.now, members, slot));
         }
     }
-    assert_eq!(signed[0].last(), Some(&(9 + LEASE.as_secs())));
+    assert_eq!(signed[0].last(), Some(&11), "nobody confirms a later slot");
     assert!(signed[0].last() < signed[1].first());
     assert!(signed[1][0] <= 12 + REVOCATION.as_secs());
 }
@@ -99,7 +101,8 @@ fn a_told_chain_goes_on_with_three_of_four_after_all_have_crashed_or_rebooted() 
         let mut net = running();
         (0..4).for_each(|index| net.restart(index));
         if has_rebooted {
-            let mut node = net.process(0);
+            let Node { address, seen_at, .. } = net.nodes[0];
+            let mut node = Node { address, seen_at, ..net.process(0) };
             node.read_disk_of(&net.nodes[0], net.now);
             net.nodes[0] = node;
         }
@@ -159,12 +162,10 @@ fn a_liar_takes_no_turn_with_its_terms() {
     let taken = Taken { until: Some(Slot::MAX), ..Taken::default() };
     for size in [4, 300] {
         for terms in [
-            Terms::Held { holder: Holder::of_nonce([1; 16]), left_in: 10 },
-            Terms::Granted {
-                offer: Offer { predecessor: None, taken, rival: Rival::Lease },
-                has_twin: false,
-                is_renewal: false,
-            },
+            Terms::Held { process: [1; 8], left_in: 10, is_guarded: false },
+            Terms::Guarded,
+            Terms::InDoubt,
+            Terms::Granted { offer: Offer { predecessor: None, taken, rival: Rival::Lease } },
         ] {
             let mut net = Net::with(size, size, false);
             net.begin(10);
@@ -275,7 +276,7 @@ fn a_witness_that_has_had_a_spare_has_a_gap_only_if_that_has_served() {
         net.restart(0);
         net.begin(10);
         net.link(0, 1..4);
-        net.run(1.0);
+        net.run(REVOCATION.as_secs_f64() + 1.0);
         assert_eq!(net.nodes[0].missed, has_served.then_some(12));
     }
 }
@@ -332,38 +333,20 @@ fn it_loses_that_slot_if_the_spare_has_had_it_even_from_voters_that_have_lost_th
         let (mut net, spare) = pair(4, 4, false);
         unlink(&mut net, 1..4);
         let first = take_over(&mut net, spare, 1..4);
-        net.begin(11);
+        net.begin(12);
         net.run(2.0);
-        assert!(net.signs(11));
+        assert!(net.signs(12));
         (1..4).filter(|_| are_wiped).for_each(|index| net.wipe(index));
         take_over(&mut net, first, 1..4);
-        for slot in [11, 11, 12] {
+        for slot in [12, 12, 14] {
             unlink(&mut net, 1..4);
             net.link(0, 1..4);
             net.run(12.0);
             net.begin(slot);
             net.run(2.0);
-            assert_eq!(net.signs(slot), slot == 12, "{are_wiped}");
+            assert_eq!(net.signs(slot), slot == 14, "{are_wiped}");
         }
     }
-}
-
-#[test]
-fn a_spare_waits_for_no_lease_of_a_process_whose_socket_another_has_taken() {
-    let mut net = running();
-    net.restart(0);
-    let (mut restarted, spare) = (net.nodes[0].clone(), net.process(0));
-    net.nodes[0] = spare;
-    net.begin(10);
-    net.link(0, 1..4);
-    net.run(1.0);
-    let beacon = twins::hear(&mut net.nodes[0], net.now, None);
-    let echo = twins::hear(&mut restarted, net.now, beacon);
-    twins::hear(&mut net.nodes[0], net.now, echo);
-    net.run(6.0);
-    net.begin(12);
-    net.run(1.0);
-    assert!(net.signs(12));
 }
 
 /// Node 0 has the grants of all validators with addresses, in a set that has been changed so.
@@ -414,10 +397,10 @@ fn voters_whose_chains_replay_do_not_give_a_slot_to_both_twins() {
     }
     take_over(&mut net, spare, 1..4);
     net.run(10.0);
-    for slot in [11, 12] {
+    for slot in [11, 12, 13] {
         net.begin(slot);
         net.run(2.0);
-        assert_eq!(net.signs(slot), slot == 12);
+        assert_eq!(net.signs(slot), slot == 13);
     }
 }
 
@@ -543,4 +526,22 @@ fn in_a_large_set_a_copy_waits_while_witnesses_say_that_the_key_is_held() {
     copy.read_disk_of(&net.nodes[0], net.now);
     take_over(&mut net, copy, 1..300);
     assert!(!net.signs(20));
+}
+
+#[test]
+fn a_hung_disk_grants_a_key_to_its_holders_heir_and_moves_none() {
+    for is_heir in [true, false] {
+        let mut net = running();
+        net.nodes[1].is_stalled = true;
+        net.stop(0);
+        if is_heir {
+            net.restart(0)
+        } else {
+            net.move_key()
+        }
+        net.begin(10);
+        net.link(0, 1..3);
+        net.run(4.0);
+        assert_eq!(net.signs(10), is_heir);
+    }
 }

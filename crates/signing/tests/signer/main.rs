@@ -7,16 +7,18 @@ mod histories;
 mod limits;
 mod model;
 mod moves;
+mod pauses;
 mod places;
 mod returns;
 mod searches;
+mod shared;
 mod sites;
 mod spares;
 mod starts;
 mod takeovers;
 mod twins;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,7 +26,7 @@ use swell_codec::Commitment;
 use swell_signing::{GrantNews, Output, Signer};
 use swell_types::seam::{Command, Link, Links, Report};
 use swell_types::wire::Control;
-use swell_types::wire::grants::GrantFile;
+use swell_types::wire::grants::{GrantFile, Path, Place};
 use swell_types::wire::signing::{Beacon, Signing};
 use swell_types::*;
 
@@ -37,6 +39,11 @@ struct Node {
     signer: Signer,
     members: Membership,
     config: Config,
+    /// The address of its socket, and the one that its peers see.
+    address: Place,
+    seen_at: Place,
+    /// The last [`Output::Enrolled`].
+    enrolment: Option<Enrolment>,
     /// The last [`Output::Witnessed`].
     disk: Vec<Span>,
     /// The last [`Output::Missed`].
@@ -45,6 +52,8 @@ struct Node {
     grants: Option<Box<GrantFile>>,
     /// The last [`Output::Beacon`].
     beacon: Option<Beacon>,
+    /// The outputs that a beacon has caused, and that are not yet delivered.
+    outbox: VecDeque<Output>,
     /// True while the disk syncs no grants.
     is_stalled: bool,
 }
@@ -57,8 +66,12 @@ struct Net {
     slot: Slot,
     epoch: Arc<Epoch>,
     follows_clock: bool,
+    /// The guard of each key's next processes, if that is not its peers.
+    modes: BTreeMap<usize, GuardMode>,
     nodes: Vec<Node>,
     links: BTreeSet<(usize, usize)>,
+    /// The nodes that node 0's messages do not reach.
+    deaf: BTreeSet<usize>,
     /// The nodes that answer a dial.
     reachable: Reachable,
     /// Changes what a node sends.
@@ -87,8 +100,10 @@ impl Net {
             slot: 10,
             epoch: Epoch::first(0, roster, [0; 32], Arc::new(Listed(vec![0]))).into(),
             follows_clock,
+            modes: BTreeMap::new(),
             nodes: Vec::new(),
             links: BTreeSet::new(),
+            deaf: BTreeSet::new(),
             reachable: |_| false,
             tamper: Box::new(|_, _| {}),
             starts: 0,
@@ -115,10 +130,14 @@ impl Net {
         let seed = *blake3::hash(&self.starts.to_le_bytes()).as_bytes();
         let mut config = Config::new(ChainId::named("test"), key(index), seed);
         config.slots_follow_clock = self.follows_clock;
+        config.guard_mode = self.modes.get(&index).copied().unwrap_or_default();
         configure(&mut config);
         let members = Membership::new(self.now, &config, self.epoch.clone(), self.slot);
         let signer = Signer::new(config.clone(), &members, self.now);
         Node {
+            address: config.socket,
+            seen_at: config.socket,
+            enrolment: None,
             signer,
             members,
             config,
@@ -126,6 +145,7 @@ impl Net {
             missed: None,
             grants: None,
             beacon: None,
+            outbox: VecDeque::new(),
             is_stalled: false,
         }
     }
@@ -136,8 +156,14 @@ impl Net {
             self.links.remove(&(a, b));
             self.report(a, Report::LinkDown(PeerId(b as u32)));
         }
-        let socket = self.nodes[index].config.socket;
-        self.nodes[index] = self.configured(index, |config| config.socket = socket);
+        let Node { config: Config { socket, .. }, address, seen_at, .. } = self.nodes[index];
+        let node = self.configured(index, |config| config.socket = socket);
+        self.nodes[index] = Node { address, seen_at, ..node };
+    }
+
+    fn promote(&mut self, index: usize) {
+        self.nodes[index].tell_guard(self.now, GuardNews::Promote);
+        self.deliver(index);
     }
 
     fn stop(&mut self, index: usize) {
@@ -152,12 +178,6 @@ impl Net {
         self.stop(index);
         if let Some(beacon) = self.nodes[index].beacon {
             twins::hear(twin, self.now, Some(beacon));
-        }
-        twin.signer.on_report(self.now, &twin.members, &Report::Tick(Links::default()));
-        while let Some(output) = twin.signer.poll_output() {
-            if let Output::Grants(file) = output {
-                twin.save(self.now, file);
-            }
         }
     }
 
@@ -176,14 +196,25 @@ impl Net {
     fn link(&mut self, one: usize, others: impl IntoIterator<Item = usize>) {
         for (a, b) in others.into_iter().flat_map(|other| [(one, other), (other, one)]) {
             if self.links.insert((a, b)) {
+                let path = Path { local: self.nodes[a].address, remote: self.nodes[b].seen_at };
+                self.nodes[a].signer.on_path(PeerId(b as u32), path);
                 self.report(a, Report::LinkUp(PeerId(b as u32)));
             }
         }
     }
 
+    fn cut(&mut self, one: usize, other: usize) {
+        for (a, b) in [(one, other), (other, one)] {
+            self.links.remove(&(a, b));
+            self.report(a, Report::LinkDown(PeerId(b as u32)));
+        }
+    }
+
     fn deliver(&mut self, from: usize) {
-        while let Some(output) = self.nodes[from].signer.poll_output() {
+        while let Some(output) = self.nodes[from].poll_output() {
             match output {
+                Output::Live(Command::Send(to, _))
+                    if from == 0 && self.deaf.contains(&to.index()) => {}
                 Output::Live(Command::Send(to, mut control)) => {
                     if let Control::Signing { message } = &mut *control {
                         (self.tamper)(from, message);
@@ -194,6 +225,7 @@ impl Net {
                 Output::Live(Command::Dial(to, _)) if from == 0 && (self.reachable)(to.index()) => {
                     self.link(from, [to.index()]);
                 }
+                Output::Enrolled(it) => self.nodes[from].enrolment = Some(it),
                 Output::Witnessed(spans) => self.nodes[from].disk = spans,
                 Output::Missed(slot) => self.nodes[from].missed = Some(slot),
                 Output::Grants(file) => self.nodes[from].save(self.now, file),
@@ -227,6 +259,7 @@ impl Net {
     fn begin(&mut self, slot: Slot) {
         self.slot = slot;
         (0..self.nodes.len()).for_each(|index| self.tell(index, slot));
+        (0..self.nodes.len()).for_each(|index| self.deliver(index));
     }
 
     fn tell(&mut self, index: usize, slot: Slot) {
@@ -268,6 +301,18 @@ impl Node {
         }
     }
 
+    fn poll_output(&mut self) -> Option<Output> {
+        self.outbox.pop_front().or_else(|| self.signer.poll_output())
+    }
+
+    fn tell_guard(&mut self, now: Time, news: GuardNews) {
+        self.signer.on_guard(now, &self.members, news);
+    }
+
+    fn hindrance(&self, now: Time) -> Option<Hindrance> {
+        self.signer.hindrance(now, &self.members)
+    }
+
     fn begin_signing(&mut self, now: Time, slot: Slot) {
         self.signer.on_publishing(now, &self.members, slot);
     }
@@ -284,6 +329,15 @@ impl Node {
 
     fn may_sign(&self, now: Time, slot: Slot) -> Result<(), PublishError> {
         let root = Commitment::new(9, [2; 32]).unwrap().root();
-        self.signer.may_sign(now, &self.members, slot, Some(root))
+        // Voters confirm a told slot only when it is near, and no node would sign it sooner.
+        let is_far = slot > self.members.slot() && !self.members.is_time_for(slot);
+        match self.signer.may_sign(now, &self.members, slot, Some(root)) {
+            Err(PublishError::CatchingUp)
+                if is_far && self.signer.will_sign(now, &self.members, slot) =>
+            {
+                Ok(())
+            }
+            verdict => verdict,
+        }
     }
 }

@@ -1,16 +1,20 @@
-//! A bounded model check of real signers: two hosts with one key, honest witnesses and a liar.
+//! A bounded model check of real signers: two hosts with one key, honest witnesses, a liar and a shared guard.
 //!
 //! Stateright tries every sequence of a few actions. `SWELL_MODEL_DEPTH` adds so many to each. The links follow the
 //! transport's rule: a key has one link at each witness, and its other process only exchanges beacons there.
+
+mod register;
 
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 use swell_signing::{REVOCATION, TAKEOVER_SILENCE};
+use swell_types::wire::grants::Role;
 use swell_types::wire::signing::{Beacon, Continuity};
 
 use self::Action::*;
+use self::register::Register;
 use super::*;
 
 /// The validator of each process. [`Cast::Four`] has only the first five.
@@ -49,7 +53,16 @@ pub enum Action {
     Start(usize),
     /// The process starts afresh, on a snapshot from before any signature.
     Restore(usize),
+    /// The second host starts on a snapshot of the first, with all its names.
+    Duplicate,
+    /// The process stops cleanly.
+    Stop(usize),
+    Promote(usize),
+    /// The host loses or regains its way to the shared guard.
+    Unplug(usize),
     Pause(usize),
+    /// A pause in which the process's clocks stand still.
+    Freeze(usize),
     Cut(usize),
     /// Ends a pause or a cut.
     Mend(usize),
@@ -65,11 +78,13 @@ pub enum Action {
 enum Breach {
     /// This host would sign a second root, although an honest witness of the first has been up, or a clock bounds it.
     SignsTwice(usize),
-    /// Both hosts would sign, although they know of each other or share an honest witness.
-    BothActive,
     /// One host would sign a slot that the other would ever have signed.
     SharedSlot,
-    /// The spare does not take over.
+    /// A spare would sign, with no promotion and no handover.
+    SpareSigns,
+    /// The hosts have signed two roots for one slot.
+    TwoRoots,
+    /// The second host does not take over.
     Stuck,
 }
 
@@ -77,6 +92,7 @@ enum Breach {
 enum Health {
     Well,
     Paused,
+    Frozen,
     CutOff,
     Dead,
 }
@@ -91,9 +107,10 @@ struct Process {
     headers: Vec<Header>,
     /// The processes to which it believes that it has a link.
     linked: BTreeSet<usize>,
-    has_met_twin: bool,
-    /// The witnesses that have heard that it needs votes.
-    told: BTreeSet<usize>,
+    /// For how long its clocks have stood still.
+    lag: Duration,
+    /// True if its disk says that it is a spare, and nobody has stopped or been promoted since.
+    must_wait: bool,
     /// The slots that its host would have signed.
     open_slots: BTreeSet<Slot>,
     starts: u8,
@@ -109,6 +126,7 @@ struct State {
     /// What waits for a pause or a cut to end, with its sender and its receiver.
     mail: Vec<(usize, usize, Report)>,
     cast: Cast,
+    register: Register,
     /// In a partition, the processes on host 0's side.
     side: Option<u16>,
     actions_left: Option<u32>,
@@ -133,7 +151,7 @@ fn peer(process: usize) -> PeerId {
 
 impl State {
     /// Host 0 is ready, and the other host is off.
-    fn new(cast: Cast, follows_clock: bool) -> Self {
+    fn new(cast: Cast, modes: [GuardMode; 2], follows_clock: bool) -> Self {
         let (size, count) = match cast {
             Cast::Four => (4, 5),
             Cast::Five => (5, DOUBLE),
@@ -145,6 +163,7 @@ impl State {
         let turns = Arc::new(Listed(vec![0]));
         let next = Arc::new(net.epoch.next(NEXT_SET, Roster::new(later).unwrap(), [0; 32], turns));
         let mut node = |index| {
+            net.modes.insert(0, modes[usize::from(index == HOSTS[1])]);
             let mut node = net.process(peer(index).index());
             if cast != Cast::Four {
                 node.members.add_epoch(&next);
@@ -157,16 +176,26 @@ impl State {
             well_since: Time::ZERO,
             headers: Vec::new(),
             linked: BTreeSet::new(),
-            has_met_twin: false,
-            told: BTreeSet::new(),
+            lag: Duration::ZERO,
+            must_wait: false,
             open_slots: BTreeSet::new(),
             starts: 0,
         };
         let (processes, links, mail) =
             ((0..count).map(process).collect(), BTreeMap::new(), Vec::new());
         let (now, slot, actions_left, breach) = (Time::ZERO, FIRST_SLOT, None, None);
-        let mut state =
-            Self { now, slot, processes, links, mail, cast, side: None, actions_left, breach };
+        let mut state = Self {
+            now,
+            slot,
+            processes,
+            links,
+            mail,
+            cast,
+            register: Register::default(),
+            side: None,
+            actions_left,
+            breach,
+        };
         state.all().for_each(|index| state.tell(index));
         state.act(Ticks(32));
         state
@@ -174,6 +203,15 @@ impl State {
 
     fn all(&self) -> std::ops::Range<usize> {
         0..self.processes.len()
+    }
+
+    /// The time on a process's own clock.
+    fn time(&self, index: usize) -> Time {
+        self.now.before(self.processes[index].lag)
+    }
+
+    fn mode(&self, index: usize) -> GuardMode {
+        self.processes[index].node.config.guard_mode
     }
 
     fn is(&self, index: usize, health: Health) -> bool {
@@ -197,12 +235,15 @@ impl State {
         match action {
             End => self.actions_left == Some(0),
             _ if self.actions_left.unwrap_or(0) == 0 => false,
-            Ticks(_) | Advance | Start(_) | Restore(_) | Split | Part(_) => true,
+            Ticks(_) | Advance | Start(_) | Restore(_) | Split | Part(_) | Duplicate
+            | Unplug(_) => true,
             Replay => self.slot > FIRST_SLOT && !self.processes[0].node.config.slots_follow_clock,
             Sign => HOSTS.iter().any(|&host| self.would_sign(host, self.slot)),
             Crash(index) => !self.is(index, Health::Dead),
-            Pause(index) | Cut(index) => self.is(index, Health::Well),
-            Mend(index) => self.is(index, Health::Paused) || self.is(index, Health::CutOff),
+            Pause(index) | Freeze(index) | Cut(index) | Stop(index) | Promote(index) => {
+                self.is(index, Health::Well)
+            }
+            Mend(index) => !self.is(index, Health::Well) && !self.is(index, Health::Dead),
         }
     }
 
@@ -227,7 +268,36 @@ impl State {
                 (*headers, node.disk, node.grants) = Default::default();
                 self.start(index);
             }
-            Pause(index) => self.set_health(index, Health::Paused),
+            Duplicate => {
+                // The copy of a dead host's guard has all that the host has signed, and the host signs nothing else.
+                if self.is(HOSTS[0], Health::Dead) {
+                    self.processes[HOSTS[0]].open_slots.clear();
+                }
+                let Process { node, headers, .. } = self.processes[HOSTS[0]].clone();
+                let copy = &mut self.processes[HOSTS[1]];
+                let Config { socket, directory, .. } = node.config;
+                (copy.node.config.socket, copy.node.config.directory) = (socket, directory);
+                (copy.node.disk, copy.node.grants, copy.headers) =
+                    (node.disk, node.grants, headers);
+                self.start(HOSTS[1]);
+            }
+            Stop(index) => {
+                let now = self.time(index);
+                let Node { signer, members, .. } = &mut self.processes[index].node;
+                signer.on_stopping(now, members);
+                self.flush(index);
+                self.set_health(index, Health::Dead);
+            }
+            Promote(index) => {
+                self.processes[index].must_wait = false;
+                self.tell_guard(index, GuardNews::Promote);
+            }
+            Unplug(index) => self.register.toggle(index),
+            // A wall clock that the model moves at will would hide a freeze, or fake one.
+            Freeze(index) if !self.processes[index].node.config.slots_follow_clock => {
+                self.set_health(index, Health::Frozen)
+            }
+            Pause(index) | Freeze(index) => self.set_health(index, Health::Paused),
             Cut(index) => self.set_health(index, Health::CutOff),
             Mend(index) => {
                 self.set_health(index, Health::Well);
@@ -256,11 +326,12 @@ impl State {
                 _ => self.act(Mend(index)),
             }
         }
-        // A witness that has just started gives the dead host 7 s to dial again.
-        // Witnesses that have not heard that host give up its lease wait that out.
-        let told = &self.processes[HOSTS[0]].told;
-        let has_lease = self.cast != Cast::Four || told.len() < 2;
-        for _ in 0..14 + u64::from(has_lease) * REVOCATION.as_secs() {
+        self.register.plug_all();
+        // A witness that has just started gives the dead host 7 s to dial again. With no guard, its lease must end too.
+        let is_guarded = self.mode(HOSTS[1]) == GuardMode::Local
+            || self.register.enrolment.is_some() && self.mode(HOSTS[1]) == self.mode(HOSTS[0]);
+        self.act(Promote(HOSTS[1]));
+        for _ in 0..if is_guarded { 5 } else { 14 + REVOCATION.as_secs() } {
             self.act(Advance);
             self.act(Ticks(4));
             if self.would_sign(HOSTS[1], self.slot) {
@@ -277,9 +348,9 @@ impl State {
     fn start(&mut self, index: usize) {
         self.set_health(index, Health::Dead);
         self.all().for_each(|other| self.unlink(index, other));
-        self.processes[index].told.clear();
-        let Process { node, headers, starts, has_met_twin, .. } = &mut self.processes[index];
-        (*starts, *has_met_twin) = (*starts + 1, false);
+        (self.processes[index].lag, self.processes[index].must_wait) = (Duration::ZERO, false);
+        let Process { node, headers, starts, .. } = &mut self.processes[index];
+        *starts += 1;
         node.config.seed = *blake3::hash(&[index as u8, *starts]).as_bytes();
         node.config.last_signed =
             headers.last().filter(|_| HOSTS.contains(&index)).map(|it| it.slot);
@@ -298,24 +369,35 @@ impl State {
 
     fn tell(&mut self, index: usize) {
         if self.runs(index) {
+            let now = self.time(index);
             let Node { signer, members, .. } = &mut self.processes[index].node;
-            members.begin_slot(self.now, self.slot);
-            signer.on_chain(self.now, members);
+            members.begin_slot(now, self.slot);
+            signer.on_chain(now, members);
             self.flush(index);
         }
     }
 
-    /// True if the guard and the signer allow a root that has never been signed.
+    fn tell_guard(&mut self, index: usize, news: GuardNews) {
+        let now = self.time(index);
+        self.processes[index].node.tell_guard(now, news);
+        self.flush(index);
+    }
+
+    /// True if the guards and the signer allow a root that has never been signed.
     fn would_sign(&self, host: usize, slot: Slot) -> bool {
         let Process { node, headers, .. } = &self.processes[host];
         self.runs(host)
             && node.members.is_time_for(slot)
             && headers.iter().all(|header| header.slot != slot)
-            && node.may_sign(self.now, slot).is_ok()
+            && node.may_sign(self.time(host), slot).is_ok()
+            && (self.mode(host).id().is_none() || self.register.is_free(host, slot))
     }
 
     fn sign(&mut self, host: usize) {
         if self.would_sign(host, self.slot) {
+            if self.mode(host).id().is_some() {
+                self.register.take(self.slot);
+            }
             let it = &mut self.processes[host];
             let commitment = Commitment::new(9, it.node.config.seed).unwrap();
             let header = Checked::sign(&it.node.config, self.slot, commitment);
@@ -329,8 +411,9 @@ impl State {
     }
 
     fn report(&mut self, index: usize, report: Report) {
+        let now = self.time(index);
         let Node { signer, members, .. } = &mut self.processes[index].node;
-        signer.on_report(self.now, members, &report);
+        signer.on_report(now, members, &report);
         self.flush(index);
     }
 
@@ -351,7 +434,11 @@ impl State {
                         .extend(linked.map(|&to| (from, to, Report::Message(peer(from), message))));
                 }
                 Output::Witnessed(spans) => self.processes[from].node.disk = spans,
-                Output::Grants(file) => self.processes[from].node.save(self.now, file),
+                Output::Grants(file) => {
+                    let now = self.time(from);
+                    self.processes[from].node.save(now, file)
+                }
+                Output::Enrolled(it) => self.register.enrolment = Some(it),
                 Output::Beacon(_, sent) => beacon = Some(*sent),
                 _ => {}
             }
@@ -361,11 +448,6 @@ impl State {
             if self.processes[to].linked.contains(&from) {
                 if let Report::Header(header) = &report {
                     self.processes[to].headers.push(***header);
-                }
-                if let Report::Message(_, control) = &report
-                    && let Control::Signing { message: Signing::Claim { claim } } = &**control
-                {
-                    self.processes[from].told.extend(claim.needs_votes.then_some(to));
                 }
                 self.report(to, report);
             }
@@ -387,9 +469,11 @@ impl State {
         self.unlink(host, witness);
         self.links.insert(witness, (host, self.now));
         for (at, other) in [(witness, host), (host, witness)] {
+            let (now, remote) = (self.time(at), self.processes[other].node.seen_at);
             let Process { linked, node, .. } = &mut self.processes[at];
+            node.signer.on_path(peer(other), Path { local: node.address, remote });
             linked.insert(other);
-            node.signer.on_report(self.now, &node.members, &Report::LinkUp(peer(other)));
+            node.signer.on_report(now, &node.members, &Report::LinkUp(peer(other)));
         }
         self.flush(witness);
         self.flush(host);
@@ -399,9 +483,9 @@ impl State {
     fn prompt(&mut self, mut host: usize, witness: usize) {
         let mut beacon = None;
         while peer(witness) != peer(LIAR) && self.are_well(host, witness) {
-            let Process { node, has_met_twin, .. } = &mut self.processes[host];
-            node.signer.on_beacon(self.now, &node.members, peer(witness), beacon.as_ref());
-            *has_met_twin |= beacon.is_some();
+            let now = self.time(host);
+            let node = &mut self.processes[host].node;
+            node.signer.on_beacon(now, &node.members, peer(witness), beacon.as_ref());
             let Some(reply) = self.flush(host) else { return };
             (host, beacon) = (HOSTS[1] - host, Some(reply));
         }
@@ -409,7 +493,7 @@ impl State {
 
     /// Tends the connection between a host and a witness that can reach each other.
     fn connect(&mut self, host: usize, witness: usize) {
-        let is_standby = self.processes[host].node.signer.is_standby(self.now);
+        let is_standby = self.processes[host].node.signer.is_standby(self.time(host));
         let holder = self.links.get(&witness).copied();
         if is_standby || holder.is_none_or(|it| it.0 != host) {
             self.unlink(host, witness);
@@ -433,6 +517,18 @@ impl State {
 
     fn tick(&mut self) {
         self.now += TICK;
+        self.processes
+            .iter_mut()
+            .filter(|it| it.health == Health::Frozen)
+            .for_each(|it| it.lag += TICK);
+        for host in HOSTS {
+            let Process { node, starts, .. } = &self.processes[host];
+            if self.runs(host) && self.mode(host).id().is_some() {
+                let wants = node.signer.wants_lease(self.time(host), &node.members);
+                let news = self.register.poll(self.now, (host, *starts), wants);
+                news.into_iter().for_each(|it| self.tell_guard(host, it));
+            }
+        }
         for (host, witness) in HOSTS.into_iter().flat_map(|host| WITNESSES.map(|it| (host, it))) {
             if self.all().contains(&witness) && self.are_well(host, witness) {
                 self.connect(host, witness);
@@ -456,33 +552,48 @@ impl State {
     fn judge(&mut self) {
         for (host, slot) in HOSTS.into_iter().flat_map(|host| [0, 1].map(|it| (host, it))) {
             if self.would_sign(host, self.slot + slot) {
+                let now = self.time(host);
                 let Process { node, open_slots, .. } = &mut self.processes[host];
-                node.begin_signing(self.now, self.slot + slot);
+                node.begin_signing(now, self.slot + slot);
                 open_slots.insert(self.slot + slot);
             }
         }
         self.breach = self.breach.or(self.find_breach());
+        let roles = HOSTS.map(|it| self.processes[it].node.grants.as_ref().map(|it| it.role));
+        let is_handed =
+            roles.iter().any(|it| matches!(it, Some(Role::Spare { successor: Some(_), .. })));
+        for (host, role) in HOSTS.into_iter().zip(roles) {
+            self.processes[host].must_wait = matches!(role, Some(Role::Spare { .. })) && !is_handed;
+        }
     }
 
     fn find_breach(&self) -> Option<Breach> {
-        let [one, other] = HOSTS.map(|it| &self.processes[it].open_slots);
-        if !one.is_disjoint(other) {
+        let [one, other] = HOSTS.map(|it| &self.processes[it]);
+        // With a local guard the chain builds one block for a slot. A shared guard may offer a slot to both, until one takes it.
+        let is_local = self.mode(HOSTS[0]) == GuardMode::Local;
+        let are_guarded = HOSTS.iter().all(|&it| self.mode(it).id().is_some());
+        let conflicts =
+            |it: &Header| other.headers.iter().any(|other| other.slot == it.slot && other != it);
+        if is_local {
+            let forgets = |&host: &usize| {
+                let signer = &self.processes[host].node.signer;
+                signer.signed(self.slot).is_some() && self.would_sign(host, self.slot)
+            };
+            return HOSTS.into_iter().find(forgets).map(Breach::SignsTwice);
+        } else if one.headers.iter().any(conflicts) {
+            return Some(Breach::TwoRoots);
+        } else if !are_guarded && !one.open_slots.is_disjoint(&other.open_slots) {
             return Some(Breach::SharedSlot);
+        } else if HOSTS
+            .iter()
+            .any(|&it| self.processes[it].must_wait && self.would_sign(it, self.slot))
+        {
+            return Some(Breach::SpareSigns);
         }
         let well_since = |index: usize| match self.is(index, Health::Well) {
             true => self.processes[index].well_since,
             false => Time::NEVER,
         };
-        let is_shared = |&it: &usize| {
-            let since = HOSTS.into_iter().chain([it]).map(well_since).max();
-            self.side.is_none() && since.is_some_and(|since| self.now - since > TICK)
-        };
-        let are_aware =
-            HOSTS.iter().all(|&it| self.processes[it].has_met_twin) || [1, 2].iter().any(is_shared);
-        let both_sign = |slot| HOSTS.iter().all(|&host| self.would_sign(host, slot));
-        if are_aware && (both_sign(self.slot) || both_sign(self.slot + 1)) {
-            return Some(Breach::BothActive);
-        }
         let signs_twice = |&host: &usize| {
             // With told slots, no rule here can help if the only honest witness was away when the host asked.
             let was_up = self.is(1, Health::Well) && well_since(1) <= well_since(host);
@@ -496,6 +607,7 @@ impl State {
 
 struct Search {
     cast: Cast,
+    modes: [GuardMode; 2],
     prologue: &'static [Action],
     actions: &'static [Action],
     depth: u32,
@@ -506,7 +618,7 @@ impl Model for Search {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let mut states = [true, false].map(|by_clock| State::new(self.cast, by_clock));
+        let mut states = [true, false].map(|by_clock| State::new(self.cast, self.modes, by_clock));
         for state in &mut states {
             self.prologue.iter().for_each(|&action| state.act(action));
             state.actions_left = Some(self.depth);
@@ -532,12 +644,13 @@ impl Model for Search {
 
 pub fn check_among(
     cast: Cast,
+    modes: [GuardMode; 2],
     prologue: &'static [Action],
     actions: &'static [Action],
     depth: u32,
 ) {
     let extra = std::env::var("SWELL_MODEL_DEPTH").map_or(0, |it| it.parse().unwrap());
-    let checker = Search { cast, prologue, actions, depth: depth + extra }.checker();
+    let checker = Search { cast, modes, prologue, actions, depth: depth + extra }.checker();
     let checker = checker.threads(1 + 3 * extra.min(1) as usize);
     let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
     if let Some(path) = checker.discoveries().into_values().next() {

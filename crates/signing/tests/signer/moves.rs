@@ -235,15 +235,16 @@ fn voters_that_are_asked_before_they_replay_do_not_give_a_slot_to_both_twins() {
         net.wipe(0);
         (net.nodes[0], net.reachable) = (spare, |_| false);
         net.tell(0, last - 4);
+        net.promote(0);
         net.run(3.0);
         net.link(0, 1..4);
-        net.run(10.0);
+        net.run(20.0);
         (1..3).for_each(|index| net.tell(index, 10));
         net.run(8.0);
-        for slot in [last - 4, last, last + 1] {
+        for slot in [last - 4, last, last + 1, last + 2] {
             net.begin(slot);
             net.run(4.0);
-            assert_eq!(net.signs(slot), slot > last, "{slot}");
+            assert_eq!(net.signs(slot), slot > last + 1, "{slot}");
         }
     }
 }
@@ -278,7 +279,7 @@ fn waits_out_a_lost_lease(was_spare: bool) {
     rest.move_key();
     if was_spare {
         rest.run(0.25);
-        rest.nodes[0].grants.as_mut().unwrap().has_twin = true;
+        rest.nodes[0].grants.as_mut().unwrap().twin = swell_types::wire::grants::TwinMark::Ended;
         rest.restart(0);
     }
     unlink(&mut net, [2]);
@@ -291,7 +292,8 @@ fn waits_out_a_lost_lease(was_spare: bool) {
             signed.extend([slot - 1, slot, slot + 1].into_iter().filter(|&it| side.signs(it)));
         }
     }
-    assert!(signed[0].last() < signed[1].first() && signed[0].contains(&25), "{signed:?}");
+    assert!(signed[1].first() > Some(&(10 + REVOCATION.as_secs())), "{signed:?}");
+    assert!(signed[0].last() < signed[1].first() && signed[0].contains(&11), "{signed:?}");
 }
 
 /// By the clock, node 0 ends in slot 20 and starts again at once, beside so many peers.

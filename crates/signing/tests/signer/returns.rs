@@ -84,16 +84,6 @@ fn a_clean_move_just_after_a_block_leaves_no_gap() {
 }
 
 #[test]
-fn hosts_that_have_left_their_keys_to_spares_return_only_with_every_validator() {
-    let mut net = mesh();
-    spares_of(&mut net, 2);
-    net.run(2.0);
-    (0..3).for_each(|index| net.stop(index));
-    (0..4).for_each(|index| net.restart(index));
-    assert!(!signs_among(&mut net, 3, 100.0) && signs_among(&mut net, 4, 4.0));
-}
-
-#[test]
 fn in_a_large_set_a_copy_heeds_one_witness_even_after_a_restart() {
     let mut net = large();
     (2..300).for_each(|index| net.wipe(index));
@@ -130,27 +120,6 @@ fn in_a_large_set_an_old_host_heeds_many_witnesses() {
     assert_eq!([net.signs(20), net.signs(22)], [false, true]);
 }
 
-/// Validator 1's spare has crashed, and so has validator 0, which is replaced. Only three validators are up.
-fn is_replaced_beside_a_silent_spare(size: usize) -> bool {
-    let mut net = Net::new(size);
-    assert!(signs_among(&mut net, size, 10.0));
-    let mut spare = net.process(1);
-    twins::introduce(&mut net.nodes[1], &mut spare, net.now);
-    net.run(4.0);
-    (3..size).for_each(|index| net.restart(index));
-    net.move_key();
-    signs_among(&mut net, 3, 30.0)
-}
-
-#[test]
-fn a_new_host_takes_over_beside_a_silent_spare_if_every_validator_is_up() {
-    assert!(is_replaced_beside_a_silent_spare(3));
-    assert!(
-        !is_replaced_beside_a_silent_spare(4),
-        "the old host and the spare may have the fourth"
-    );
-}
-
 /// Spares cannot dial each other, so they must not all win after an outage.
 #[test]
 fn a_disk_that_has_had_the_key_wins_against_a_spare_that_has_yet_to_take_over() {
@@ -164,8 +133,7 @@ fn a_disk_that_has_had_the_key_wins_against_a_spare_that_has_yet_to_take_over() 
 }
 
 #[test]
-#[should_panic(expected = "their spares may have taken over")]
-fn known_issue_old_hosts_that_all_return_apart_from_their_spares_do_not_sign() {
+fn old_hosts_that_all_return_apart_from_their_spares_do_not_sign() {
     let mut net = mesh();
     spares_of(&mut net, 4);
     net.run(2.0);

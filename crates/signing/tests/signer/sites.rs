@@ -28,7 +28,7 @@ fn ended(ends: [End; 4]) -> (Net, Vec<Node>) {
     for _ in 0..5 {
         net.run(1.0);
         for (index, spare) in spares.iter_mut().enumerate().filter(|it| ends[it.0] != AfterCrash) {
-            twins::introduce(&mut net.nodes[index], spare, net.now);
+            twins::meet(&mut net.nodes[index], spare, net.now);
         }
     }
     for (index, spare) in spares.iter_mut().enumerate() {
@@ -51,13 +51,16 @@ fn ended(ends: [End; 4]) -> (Net, Vec<Node>) {
     (net, spares)
 }
 
-/// Starts these disks on one side, and gives the keys that sign there in the end.
-fn signers(net: &mut Net, disks: [Option<&Node>; 4]) -> [bool; 4] {
+/// Starts these disks on one side, and gives the keys that sign there in the end. The operator promotes some.
+fn signers(net: &mut Net, disks: [Option<&Node>; 4], promoted: [bool; 4]) -> [bool; 4] {
     for (index, disk) in disks.iter().enumerate() {
         net.wipe(index);
         if let Some(disk) = disk {
             net.nodes[index] = (*disk).clone();
             net.restart(index);
+            if promoted[index] {
+                net.promote(index);
+            }
         }
     }
     let up = Vec::from_iter((0..4).filter(|&it| disks[it].is_some()));
@@ -81,7 +84,7 @@ fn sides(ends: [End; 4], swapped: u8) -> [[bool; 4]; 2] {
         let first = net.nodes.clone();
         let disk =
             |it: usize| if swapped >> it & 1 == side { first.get(it) } else { spares.get(it) };
-        signers(&mut net, [0, 1, 2, 3].map(disk))
+        signers(&mut net, [0, 1, 2, 3].map(disk), [false; 4])
     })
 }
 
@@ -90,54 +93,34 @@ fn both_sign(ends: [End; 4], swapped: u8) -> bool {
     (0..4).any(|it| one[it] && other[it])
 }
 
-/// The first side has validator 3, which has no spare.
 #[test]
-fn no_key_signs_on_both_sides_while_one_validator_has_no_spare() {
-    for ends in all_ends().filter(|it| it[3] == Alone) {
+fn no_key_signs_on_both_sides_however_the_processes_have_ended() {
+    for ends in all_ends() {
+        // Swapping the two sides changes nothing.
         for swapped in 0..8 {
-            let stopped = || (0..3).filter(|&it| ends[it] == AfterStop).map(|it| swapped >> it & 1);
-            let has_all = (0..3).all(|it| ends[it] != Alone || swapped >> it & 1 == 0);
-            // The known issues below have these.
-            let is_known = stopped().any(|it| it == 1) && (has_all || stopped().any(|it| it == 0));
-            assert!(is_known || !both_sign(ends, swapped), "{ends:?} {swapped:03b}");
+            assert!(!both_sign(ends, swapped), "{ends:?} {swapped:03b}");
         }
     }
 }
 
 #[test]
-fn hosts_whose_spares_were_stopped_do_not_sign_beside_them() {
-    let [spares, hosts] = sides([AfterStop, AfterStop, Alone, Alone], 0b111);
-    assert_eq!([spares, hosts], [[false; 4], [true, true, true, false]]);
-}
-
-#[test]
-#[should_panic(expected = "both sign")]
-fn known_issue_old_hosts_that_know_of_no_spare_do_not_sign_while_every_validator_is_elsewhere() {
-    assert!(!both_sign([AfterStop, AfterStop, AfterStop, Alone], 0b111), "both sign");
-}
-
-#[test]
-#[should_panic(expected = "both sign")]
-fn known_issue_crossed_hosts_do_not_grant_their_keys_to_each_others_successors() {
-    assert!(!both_sign([AfterStop, AfterStop, Alone, Alone], 0b101), "both sign");
-}
-
-#[test]
-fn the_first_hosts_go_on_without_their_spares_if_all_return() {
+fn the_hosts_that_have_the_keys_go_on_once_their_operators_say_that_they_are_alone() {
     for ends in all_ends() {
-        let (mut net, _) = ended(ends);
+        let (mut net, spares) = ended(ends);
         let first = net.nodes.clone();
-        assert_eq!(signers(&mut net, [0, 1, 2, 3].map(|it| first.get(it))), [true; 4], "{ends:?}");
+        let disk = |it: usize| if ends[it] == HandedOver { spares.get(it) } else { first.get(it) };
+        let promoted = ends.map(|it| !matches!(it, Alone | HandedOver));
+        assert_eq!(signers(&mut net, [0, 1, 2, 3].map(disk), promoted), [true; 4], "{ends:?}");
     }
 }
 
 #[test]
-fn the_spares_go_on_if_every_validator_answers_and_one_has_no_spare() {
-    for ends in all_ends().filter(|it| it[3] == Alone) {
+fn the_spares_go_on_once_they_are_promoted() {
+    for ends in all_ends() {
         let (mut net, spares) = ended(ends);
         let first = net.nodes.clone();
         let disks = [0, 1, 2, 3].map(|it| spares.get(it).or(first.get(it)));
-        assert_eq!(signers(&mut net, disks), [true; 4], "{ends:?}");
+        assert_eq!(signers(&mut net, disks, ends.map(|it| it != Alone)), [true; 4], "{ends:?}");
     }
 }
 
@@ -146,5 +129,22 @@ fn hosts_that_have_stopped_without_their_spares_go_on_beside_a_new_host() {
     let (mut net, _) = ended([AfterCrash, AfterCrash, Alone, Alone]);
     let (first, new) = (net.nodes.clone(), net.process(3));
     let disks = [0, 1, 2, 3].map(|it| Some(if it == 3 { &new } else { &first[it] }));
-    assert_eq!(signers(&mut net, disks), [true; 4]);
+    assert_eq!(signers(&mut net, disks, [false; 4]), [true; 4]);
+}
+
+/// Validators 0 and 1 each have an old host on one side of a partition, and a new one on the other.
+#[test]
+#[should_panic(expected = "both sign")]
+fn known_issue_crossed_hosts_do_not_grant_their_keys_to_each_others_successors() {
+    let [one, other] = [0, 1].map(|side| {
+        let mut net = mesh();
+        let (first, new) = (net.nodes.clone(), net.process(1 - side));
+        let disk = |it: usize| match it {
+            _ if it == 1 - side => Some(&new),
+            _ => first.get(it).filter(|_| it % 2 == side),
+        };
+        let disks = [0, 1, 2, 3].map(disk);
+        signers(&mut net, disks, [false; 4])
+    });
+    assert!(!(0..4).any(|it| one[it] && other[it]), "both sign");
 }

@@ -1,8 +1,9 @@
 //! Which slots each of two processes with one key may sign.
 
+use swell_signing::REVOCATION;
 use swell_types::seam::Standing;
 
-use super::twins::{hear, introduce};
+use super::twins::{introduce, meet};
 use super::*;
 
 /// Node 0 is active and has met its spare. Both have been running for a while.
@@ -12,16 +13,16 @@ pub fn pair(size: usize, public: usize, follows_clock: bool) -> (Net, Node) {
     net.link(0, 1..size.min(40));
     net.run(10.0);
     let mut spare = net.process(0);
-    introduce(&mut net.nodes[0], &mut spare, net.now);
+    meet(&mut net.nodes[0], &mut spare, net.now);
     net.run(2.0);
     (net, spare)
 }
 
-/// The spare gets the links to these peers. Gives the process that it has replaced.
-pub fn take_over(net: &mut Net, spare: Node, peers: impl IntoIterator<Item = usize>) -> Node {
+/// Another process gets the links to these peers. Gives the process that it has replaced.
+pub fn displace(net: &mut Net, next: Node, peers: impl IntoIterator<Item = usize>) -> Node {
     let first = net.nodes[0].clone();
     net.wipe(0);
-    (net.nodes[0], net.reachable) = (spare, |_| false);
+    (net.nodes[0], net.reachable) = (next, |_| false);
     net.begin(net.slot);
     net.run(3.0);
     net.link(0, peers);
@@ -29,11 +30,23 @@ pub fn take_over(net: &mut Net, spare: Node, peers: impl IntoIterator<Item = usi
     first
 }
 
+/// If that process is a spare, it is then promoted, and waits for the lease of the first.
+pub fn take_over(net: &mut Net, next: Node, peers: impl IntoIterator<Item = usize>) -> Node {
+    let first = displace(net, next, peers);
+    if net.nodes[0].signer.role(net.now) == SigningRole::Spare {
+        net.promote(0);
+        net.run(REVOCATION.as_secs_f64());
+    }
+    first
+}
+
 #[test]
 fn a_takeover_refuses_the_slots_that_the_twin_could_sign_and_no_later_one() {
-    for (follows_clock, open) in [(true, 2), (false, 1)] {
+    for follows_clock in [true, false] {
         let (mut net, spare) = pair(4, 4, follows_clock);
-        let first = Vec::from_iter((10..14).filter(|&slot| net.signs(slot)));
+        let first = Vec::from_iter(
+            (10..14).filter(|&slot| net.nodes[0].members.is_time_for(slot) && net.signs(slot)),
+        );
         take_over(&mut net, spare, 1..4);
         let second = Vec::from_iter((10..14).filter(|&slot| {
             net.begin(slot);
@@ -43,7 +56,7 @@ fn a_takeover_refuses_the_slots_that_the_twin_could_sign_and_no_later_one() {
             assert_eq!(signer.is_ready(net.now, members), net.signs(slot) || !follows_clock);
             net.signs(slot)
         }));
-        assert_eq!([first, second], [Vec::from_iter(10..10 + open), (10 + open..14).collect()]);
+        assert_eq!([first, second], [[10, 11], [12, 13]]);
     }
 }
 
@@ -55,36 +68,15 @@ fn in_a_partition_only_the_twin_with_most_of_the_others_signs() {
             (1..peers.start).for_each(|index| net.wipe(index));
             net.reachable = |_| false;
             net.begin(20);
-            net.run(10.0);
+            net.run(REVOCATION.as_secs_f64());
             assert_eq!([net.signs(20), net.nodes[0].is_ready(net.now)], [signs; 2]);
 
             take_over(&mut net, spare, peers);
             net.begin(30);
             net.run(10.0);
-            assert_eq!([net.signs(30), !net.nodes[0].signer.is_spare()], [signs; 2]);
+            assert_eq!(net.signs(30), signs);
         }
     }
-}
-
-#[test]
-fn a_process_with_a_minority_gives_way_to_a_spare_that_reaches_the_rest() {
-    let (mut net, mut spare) = pair(4, 4, true);
-    let mut rest = Net::new(4);
-    rest.run(12.0);
-    std::mem::swap(&mut rest.nodes[0], &mut spare);
-    (2..4).for_each(|index| net.wipe(index));
-    net.reachable = |_| false;
-    for _ in 0..4 * 25 {
-        introduce(&mut rest.nodes[0], &mut net.nodes[0], net.now);
-        if !rest.nodes[0].signer.is_standby(rest.now) {
-            introduce(&mut net.nodes[0], &mut rest.nodes[0], net.now);
-            rest.link(0, 2..4);
-        }
-        [&mut net, &mut rest].into_iter().for_each(|it| it.run(0.25));
-    }
-    rest.begin(14);
-    rest.run(0.5);
-    assert!(rest.signs(14) && net.nodes[0].signer.is_standby(net.now));
 }
 
 #[test]
@@ -108,33 +100,6 @@ fn twins_in_a_large_set_do_not_both_sign_and_one_goes_on_with_30_percent_offline
         net.signs(20)
     });
     assert!(!(even && odd) && most);
-}
-
-#[test]
-fn a_process_whose_clocks_all_stood_still_does_not_sign_the_slots_of_its_spare() {
-    for follows_clock in [true, false] {
-        let (mut net, spare) = pair(4, 4, follows_clock);
-        let stopped_at = net.now;
-        let mut first = take_over(&mut net, spare, 1..4);
-        net.begin(12);
-        net.run(0.5);
-        first.members.begin_slot(stopped_at, 12);
-        first.signer.on_chain(stopped_at, &first.members);
-        assert!(net.signs(12) && first.may_sign(stopped_at, 12).is_err());
-    }
-}
-
-#[test]
-fn a_beacon_of_an_earlier_process_does_not_make_a_node_need_votes() {
-    let mut net = Net::new(4);
-    let beacon = hear(&mut net.process(0), net.now, None);
-    net.link(0, 1..4);
-    net.run(1.0);
-    hear(&mut net.nodes[0], net.now, beacon);
-    (1..3).for_each(|index| net.wipe(index));
-    net.begin(20);
-    net.run(5.0);
-    assert!(net.signs(20));
 }
 
 #[test]
@@ -259,26 +224,4 @@ fn nothing_is_signed_in_a_set_that_peers_have_and_this_node_lacks() {
         .members
         .set_standing(Standing { unknown_set_from: Some(11), ..Standing::default() });
     assert!(net.signs(10) && !net.signs(11));
-}
-
-#[test]
-fn a_spare_that_is_ready_after_its_voters_slow_syncs_keeps_the_next_told_slot() {
-    for quarters in 0..12 {
-        let (mut net, spare) = pair(4, 4, false);
-        (1..4).for_each(|index| net.nodes[index].is_stalled = true);
-        take_over(&mut net, spare, 1..4);
-        net.run(0.25 * f64::from(quarters));
-        for index in 1..4 {
-            let Node { signer, members, is_stalled, .. } = &mut net.nodes[index];
-            *is_stalled = false;
-            signer.on_grant_news(net.now, members, &GrantNews::Saved);
-            net.deliver(index);
-        }
-        while !net.nodes[0].is_ready(net.now) {
-            net.run(0.25);
-        }
-        net.begin(14);
-        net.run(4.0);
-        assert!(net.signs(14), "{quarters}");
-    }
 }

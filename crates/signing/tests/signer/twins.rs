@@ -1,5 +1,9 @@
 //! Two processes with one key.
 
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha12Rng;
+use swell_types::wire::grants::{Role, TwinMark};
 use swell_types::wire::signing::Beacon;
 
 use super::*;
@@ -7,10 +11,24 @@ use super::*;
 /// Gives a process a prompt or a beacon, and returns its reply.
 pub fn hear(node: &mut Node, now: Time, beacon: Option<Beacon>) -> Option<Beacon> {
     node.signer.on_beacon(now, &node.members, PeerId(1), beacon.as_ref());
-    std::iter::from_fn(|| node.signer.poll_output()).find_map(|output| match output {
-        Output::Beacon(_, beacon) => Some(*beacon),
-        _ => None,
-    })
+    let mut reply = None;
+    while let Some(output) = node.signer.poll_output() {
+        match output {
+            Output::Beacon(_, beacon) => reply = Some(*beacon),
+            Output::Grants(file) => node.save(now, file),
+            Output::Missed(slot) => node.missed = Some(slot),
+            _ => node.outbox.push_back(output),
+        }
+    }
+    reply
+}
+
+/// Has each of two processes prompted twice, as their peers and their standby would.
+pub fn meet(one: &mut Node, other: &mut Node, now: Time) {
+    for _ in 0..2 {
+        introduce(one, other, now);
+        introduce(other, one, now);
+    }
 }
 
 /// Prompts `one`, and relays between the two until they fall silent.
@@ -97,54 +115,12 @@ fn of_two_active_processes_that_meet_one_stops_signing() {
     other.link(0, 1..4);
     [&mut one, &mut other].into_iter().for_each(|net| net.run(0.25));
     assert!(one.signs(10) && other.signs(10));
-    for _ in 0..2 {
-        introduce(&mut one.nodes[0], &mut other.nodes[0], one.now);
-        assert!(!one.signs(10) && other.signs(10));
-    }
-    assert!(one.nodes[0].signer.is_standby(one.now));
-}
-
-#[test]
-fn a_spare_takes_over_at_once_unless_its_peers_have_restarted_and_the_twin_has_yet_to_redial() {
-    for have_restarted in [false, true] {
-        let (mut net, _) = with_spare();
-        net.run(10.0);
-        let mut spare = net.process(0);
-        introduce(&mut net.nodes[0], &mut spare, net.now);
-        (0..if have_restarted { 4 } else { 1 }).for_each(|index| net.wipe(index));
-        net.nodes[0] = spare;
-        net.run(3.0);
-        net.link(0, 1..4);
-        net.run(if have_restarted { 6.75 } else { 0.25 });
-        // No vote reaches ten slots ahead, so this asks for everything else.
-        let node = &net.nodes[0];
-        assert_eq!(node.signer.will_sign(net.now, &node.members, 20), !have_restarted);
-        assert_eq!(node.signer.is_spare(), have_restarted);
-        assert!(!net.signs(10));
-        net.begin(20);
-        // Votes are renewed every half second.
-        net.run(if have_restarted { 3.0 } else { 0.5 });
-        assert!(net.signs(20) && !net.signs(10), "{have_restarted}");
-    }
-}
-
-#[test]
-fn a_process_that_knows_of_a_twin_signs_only_while_a_peer_hears_it() {
-    for has_twin in [false, true] {
-        let (mut net, mut spare) = with_spare();
-        if has_twin {
-            introduce(&mut net.nodes[0], &mut spare, net.now);
-        }
-        net.run(10.0);
-        assert!(net.signs(10));
-        net.tamper = Box::new(|_, message| {
-            if let Signing::Ask { nonce } = message {
-                *nonce = [0; 16];
-            }
-        });
-        net.run(2.0);
-        assert_eq!(net.signs(10), !has_twin);
-    }
+    introduce(&mut one.nodes[0], &mut other.nodes[0], one.now);
+    assert!(!(one.signs(10) && other.signs(10)));
+    [&mut one, &mut other].into_iter().for_each(|net| net.run(1.0));
+    let standby = [&one, &other].map(|net| net.nodes[0].signer.is_standby(net.now));
+    assert_eq!([other.signs(12), one.signs(12)], standby);
+    assert_ne!(standby[0], standby[1]);
 }
 
 #[test]
@@ -163,4 +139,59 @@ fn a_process_that_starts_with_its_peers_waits_for_the_twin_whose_signature_they_
         net.run(3.0);
         assert!(net.signs(10) && !net.signs(9));
     }
+}
+
+fn is_spare(node: &Node) -> bool {
+    matches!(node.grants.as_ref().map(|it| it.role), Some(Role::Spare { .. }))
+}
+
+#[test]
+fn no_replayed_beacon_makes_a_spare_or_marks_a_disk() {
+    let (mut net, mut first) = with_spare();
+    let mut recorded = Vec::new();
+    for _ in 0..2 {
+        let call = hear(&mut first, net.now, None);
+        let echo = hear(&mut net.nodes[0], net.now, call);
+        recorded.extend([call, echo, hear(&mut first, net.now, echo)]);
+    }
+    assert!(is_spare(&first));
+    let mut later = net.process(0);
+    for beacon in recorded.iter().cycle().take(12) {
+        hear(&mut later, net.now, *beacon);
+    }
+    net.nodes[0] = later;
+    net.run(0.25);
+    let file = net.nodes[0].grants.as_ref().unwrap();
+    assert_eq!((file.role, file.twin), (Role::New, TwinMark::None));
+}
+
+/// Beacons are delayed, repeated and lost, while each process pauses, and gains and loses its peers.
+#[test]
+fn two_processes_never_both_become_spares() {
+    let mut outcomes = BTreeSet::new();
+    for seed in 0..300 {
+        let mut rng = ChaCha12Rng::seed_from_u64(seed);
+        let mut nets =
+            [0, 100].map(|starts| Net { starts: starts + 200 * seed as u32, ..Net::new(4) });
+        nets.iter_mut().for_each(|net| net.wipe(0));
+        let mut mail = [Vec::new(), Vec::new()];
+        for _ in 0..60 {
+            let side = rng.random_range(0..2);
+            let net = &mut nets[side];
+            match rng.random_range(0..10) {
+                0 => net.link(0, 1..4),
+                1 => super::gaps::unlink(net, 1..4),
+                2 => net.run(0.25),
+                3 => net.run([1.0, 3.0, 25.0][rng.random_range(0..3)]),
+                4 => net.now += Duration::from_secs(1),
+                nth => {
+                    let recent = mail[side].iter().rev().take(4).copied();
+                    let beacon = recent.choose(&mut rng).filter(|_| nth > 5);
+                    mail[1 - side].extend(hear(&mut net.nodes[0], net.now, beacon));
+                }
+            }
+        }
+        outcomes.insert(nets.map(|net| is_spare(&net.nodes[0])));
+    }
+    assert_eq!(Vec::from_iter(outcomes), [[false, false], [false, true], [true, false]]);
 }

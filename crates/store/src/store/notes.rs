@@ -152,7 +152,7 @@ impl Store {
     /// Writes what is due. The ages and new pins are written only when the clock `has_ticked`.
     pub(crate) fn write_notes(&self, has_ticked: bool) {
         if !self.disk.may_write() {
-            return;
+            return self.witness.grants.on_unwritable();
         }
         let (disk, seal) = (&*self.disk, &self.seal);
         let are_pins_due = has_ticked || locked(&self.health).unwritten.is_some();

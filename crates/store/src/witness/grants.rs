@@ -8,7 +8,7 @@ use std::sync::Mutex;
 
 use swell_protocol::Input;
 use swell_protocol::signing::GrantNews;
-use swell_protocol::wire::grants::GrantFile;
+use swell_protocol::wire::grants::{Format5GrantFile, GrantFile};
 
 use crate::disk::Disk;
 use crate::frame::{Note, Seal};
@@ -38,14 +38,23 @@ struct State {
 }
 
 fn note(name: &'static str) -> Note {
-    Note { name, label: name, copies: 1 }
+    Note { name, label: "grants of format 6", copies: 1 }
+}
+
+/// Reads one file, which format 5 may have written under its own label.
+fn read(name: &'static str, disk: &dyn Disk, seal: &Seal) -> io::Result<Option<Box<GrantFile>>> {
+    if let Some(file) = note(name).read(disk, seal)? {
+        return Ok(Some(file));
+    }
+    let old = Note { label: name, ..note(name) }.read::<Format5GrantFile>(disk, seal)?;
+    Ok(old.map(|it| Box::new(it.into())))
 }
 
 impl Grants {
     /// Reads the files: at the start, after a failed read, or in a directory that has replaced ours.
     pub fn read(&self, disk: &dyn Disk, seal: &Seal) {
         let mut first = locked(&self.first);
-        let [one, other] = NAMES.map(|name| note(name).read::<Box<GrantFile>>(disk, seal));
+        let [one, other] = NAMES.map(|name| read(name, disk, seal));
         *first = usize::from(matches!(one, Ok(Some(_))));
         let mut state = locked(&self.state);
         state.is_due = state.given.is_some();
@@ -78,6 +87,14 @@ impl Grants {
     pub fn set(&self, file: GrantFile) {
         let mut state = locked(&self.state);
         (state.given, state.is_due, state.is_awaited) = (Some(file), true, true);
+    }
+
+    /// The disk takes no write at present, so nothing that is due will be synced soon.
+    pub fn on_unwritable(&self) {
+        let mut state = locked(&self.state);
+        if state.is_due && state.is_awaited {
+            state.saved = Some(GrantNews::Failed);
+        }
     }
 
     /// Writes and syncs what is due. If that fails it stays due.

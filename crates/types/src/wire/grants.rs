@@ -1,81 +1,45 @@
 //! What validators say and store about *grants*, by which each gives a key to one process at a time.
 
+mod file;
+mod format5;
+
 use bytes::Bytes;
 
-use super::repair::Slots;
+pub use self::file::*;
+pub use self::format5::Format5GrantFile;
 use super::signing::statement;
 use super::{Field, List, Malformed, Sink, wire_enum, wire_struct};
-use crate::{ChainId, PublicKey, SecretKey, Signature, Slot};
+use crate::{ChainId, GuardId, PublicKey, SecretKey, Signature, Slot};
 
 /// A [`Past`] names at most so many processes.
 pub const MAX_RELEASED: usize = 8;
-/// A disk has so many spans of slots that its key has passed.
-pub const MAX_PASSED: usize = 8;
 /// A disk remembers so many of the processes that have run on it.
 pub const MAX_ANCESTORS: usize = 16;
-/// A disk has the grants of at most so many keys, which is more than all retained sets have.
-pub const MAX_GRANTS: usize = 1 << 16;
 
 /// The random number of one process.
 pub type ProcessId = [u8; 8];
-/// A hash of something that only one running process can have, such as a bound socket on a host since its boot.
+/// The hash of an address, or of a name that a host gives to a socket or a directory.
 pub type Place = [u8; 4];
+/// The random number that a disk draws when it becomes a spare. A handover names it, and so cannot be replayed.
+pub type Ticket = [u8; 8];
+
+/// The two ends of a link, as this node sees them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Path {
+    /// The address and port of this node's socket.
+    pub local: Place,
+    /// The address and port from which the peer's packets come.
+    pub remote: Place,
+}
 
 wire_struct! {
     /// One process of a key.
-    #[derive(Copy)]
+    #[derive(Copy, Default)]
     pub struct Holder {
         /// Which process it is.
         pub process: ProcessId,
-        /// Its socket. A later process with the same socket shows that this one has ended.
+        /// Its host's name for its socket. Clones share names, so an equal one proves nothing.
         pub socket: Place,
-    }
-}
-
-impl Holder {
-    /// A question's nonce begins with the asker, so that a first process needs no [`Claim`].
-    pub fn nonce(&self, mut random: [u8; 16]) -> [u8; 16] {
-        random[..8].copy_from_slice(&self.process);
-        random[8..12].copy_from_slice(&self.socket);
-        random
-    }
-
-    /// The process that has made this [nonce](Self::nonce).
-    pub fn of_nonce([process @ .., a, b, c, d, _, _, _, _]: [u8; 16]) -> Self {
-        Self { process, socket: [a, b, c, d] }
-    }
-}
-
-wire_enum! {
-    /// What has become of a process's lease. It gives that up for good when it meets a twin, and then needs votes.
-    #[derive(Copy)]
-    pub enum Lease {
-        /// It has not given it up.
-        0 => Kept,
-        /// It has, and it or an earlier process of its disk may have signed.
-        1 => Used,
-        /// It has, and nothing has been signed with its disk.
-        2 => Unused,
-        /// It stops, and this is its last beacon.
-        3 => Ended,
-    }
-}
-
-wire_enum! {
-    /// What a disk is to its key.
-    #[derive(Copy, Default)]
-    pub enum Role {
-        /// It is new or a copy, so the key's holder need not know of it.
-        #[default]
-        0 => New,
-        /// It has stood by, and has not taken over since.
-        1 => Spare,
-        /// It has had the key, and has not stood by since.
-        2 => Active,
-        /// It has had the key, and its spare has stopped.
-        3 => Sole,
-        /// It has left the key to its spare, or is a spare whose twin has stopped without leaving it the key.
-        4 => Retired,
     }
 }
 
@@ -92,41 +56,68 @@ wire_struct! {
     }
 }
 
-impl Past {
-    /// Says that the latest process has left the key to a spare, which is named second with its bits inverted.
-    pub fn leave_to(&mut self, spare: ProcessId) {
-        let names = &mut self.released.0;
-        names.insert(names.len().min(1), spare.map(|byte| !byte));
-        names.truncate(MAX_RELEASED);
-    }
-
-    /// True if that process has [left the key](Self::leave_to) to that spare.
-    pub fn is_left(&self, by: ProcessId, to: ProcessId) -> bool {
-        self.released.0.starts_with(&[by, to.map(|byte| !byte)])
-    }
-}
-
 wire_struct! {
     /// The last word of a process that stops. Any validator can pass it to the next.
     pub struct Release {
         /// Its past, which includes itself.
         pub past: Past,
+        /// The spare to which it hands the key.
+        pub successor: Option<Ticket>,
         /// The key's signature, which is unchecked.
         pub signature: Signature,
     }
 }
 
 impl Release {
-    const KIND: &[u8] = b"swell release";
+    const KIND: &[u8] = b"swell key release";
 
-    /// Signs a past.
-    pub fn sign(chain: &ChainId, key: &SecretKey, past: Past) -> Self {
-        Self { signature: key.sign(&statement(Self::KIND, chain, &past)), past }
+    /// Signs a past, and the handover if there is one.
+    pub fn sign(chain: &ChainId, key: &SecretKey, past: Past, successor: Option<Ticket>) -> Self {
+        let signature = key.sign(&statement(Self::KIND, chain, &(past.clone(), successor)));
+        Self { past, successor, signature }
     }
 
     /// True if `key` signed this release for `chain`.
     pub fn is_signed_by(&self, chain: &ChainId, key: &PublicKey) -> bool {
-        key.signed(&statement(Self::KIND, chain, &self.past), &self.signature)
+        let body = (self.past.clone(), self.successor);
+        key.signed(&statement(Self::KIND, chain, &body), &self.signature)
+            || (self.successor.is_none()
+                && key.signed(&statement(format5::RELEASE, chain, &self.past), &self.signature))
+    }
+}
+
+wire_enum! {
+    /// On what ground a process asks for its key.
+    #[derive(Copy)]
+    pub enum Intent {
+        /// It does not ask for the key, but only for evidence.
+        0 => None,
+        /// It has no shared guard.
+        1 => Unguarded,
+        /// It has none, and the operator has said that no other process runs.
+        2 => Promoted,
+        /// It has this shared guard.
+        3 => Guarded { id: GuardId },
+    }
+}
+
+impl Intent {
+    /// The shared guard, if there is one.
+    pub fn guard(self) -> Option<GuardId> {
+        if let Self::Guarded { id } = self { Some(id) } else { None }
+    }
+}
+
+wire_enum! {
+    /// What a process knows of an earlier process of its disk.
+    #[derive(Copy)]
+    pub enum Fate {
+        /// Nothing. The disk may be a snapshot of one on which that process still runs.
+        0 => Unknown,
+        /// The directory has the name that it had then, and its lock was free. A cloned host would find the same.
+        1 => Unlocked,
+        /// That process wrote to the disk that it had stopped.
+        2 => Stopped,
     }
 }
 
@@ -135,26 +126,24 @@ wire_struct! {
     pub struct Claim {
         /// The process.
         pub holder: Holder,
+        /// Its own end of this link. If the voter sees another address, NAT or a sentry is between them.
+        pub address: Option<Place>,
+        /// On what ground it asks.
+        pub intent: Intent,
         /// Its current slot.
         pub slot: Slot,
         /// False while that is a guess.
         pub is_slot_known: bool,
-        /// What its disk is to the key.
-        pub role: Role,
-        /// The earlier processes of its disk. The flag is true if one has certainly ended.
-        pub ancestors: List<(ProcessId, bool), MAX_ANCESTORS>,
+        /// The earlier processes of its disk.
+        pub ancestors: List<(ProcessId, Fate), MAX_ANCESTORS>,
         /// True if the disk is a copy that was made after they had stopped. The original may have gone on.
         pub is_copy: bool,
         /// What it knows of other disks' processes.
         pub past: Past,
-        /// True if it will sign only slots for which it has votes.
-        pub needs_votes: bool,
-        /// The last slot that it or an ancestor has begun to sign.
-        pub last_used: Option<Slot>,
-        /// Another process of the key, and what that has said of its lease.
-        pub twin: Option<(ProcessId, Lease)>,
-        /// True if the last process of its disk had a twin.
-        pub had_twin: bool,
+        /// True if a twin may have the key. A voter with no record then takes itself to have lost one.
+        pub has_twin: bool,
+        /// True if it still has a lease that some process of the voter's key has given it.
+        pub is_renewal: bool,
         /// True if it has had so many grants that no other process can have gone on. Its past has what they withheld.
         pub has_won: bool,
     }
@@ -195,14 +184,12 @@ wire_enum! {
     pub enum Rival {
         /// There is none, or the present holder is its heir.
         0 => None,
-        /// Nothing, since the present holder has its socket. No other process can say that.
-        4 => Replaced,
-        /// Nothing, since it has given the key back.
-        3 => Stopped,
-        /// Votes, but no lease.
-        2 => Votes,
+        /// Nothing, since the present holder answers at its address.
+        1 => Replaced,
+        /// Nothing, since it has given the key back, or shares the present holder's guard.
+        2 => Stopped,
         /// Leases.
-        1 => Lease,
+        3 => Lease,
     }
 }
 
@@ -247,93 +234,22 @@ wire_enum! {
     #[derive(Copy)]
     pub enum Terms {
         /// Nothing, since this other process may still be signing. Its link has ended by the slot `left_in`.
-        0 => Held { holder: Holder, left_in: Slot },
+        0 => Held { process: ProcessId, left_in: Slot, is_guarded: bool },
         /// Nothing, since the grant is not on the sender's disk.
         1 => Unsaved,
-        /// The key, for all slots that earlier holders have left. If the sender `has_twin`, that may be running too.
-        /// It `is_renewal` if the asker needs votes, and the offer has all that the sender has given to a twin.
-        2 => Granted { offer: Offer, has_twin: bool, is_renewal: bool },
-        /// Nothing, since the sender has yet to take over its own key.
-        3 => Spare,
-        /// Nothing, since the sender's own twin may have taken over.
+        /// The key, for all slots that earlier holders have left.
+        2 => Granted { offer: Offer },
+        /// Nothing, since the asker has not claimed the key.
+        3 => Unclaimed,
+        /// Nothing, since another process with the sender's own key may be granting keys.
         4 => InDoubt,
+        /// Nothing, since the key has a shared guard and the asker has none.
+        5 => Guarded,
     }
 }
 
 impl Default for Terms {
     fn default() -> Self {
-        Self::Granted { offer: Offer::default(), has_twin: false, is_renewal: false }
-    }
-}
-
-wire_struct! {
-    /// One validator's grant of another's key.
-    #[derive(Copy)]
-    pub struct Grant {
-        /// The process that has it.
-        pub holder: Holder,
-        /// What the holder may have signed without votes. Absent while it needs none.
-        pub before_votes: Option<Taken>,
-        /// Unused.
-        pub reserved: Option<Taken>,
-        /// What the holder must not sign, apart from a [guess](Predecessor).
-        pub taken: Taken,
-        /// What earlier holders may still have at other validators.
-        pub rival: Rival,
-    }
-}
-
-wire_struct! {
-    /// All that a disk has about grants.
-    pub struct GrantFile {
-        /// The directory in which this file was written. A copy of the files is in another.
-        pub origin: Place,
-        /// The last processes that have run on this disk, newest first, each with its data directory.
-        pub processes: List<(ProcessId, Place), MAX_ANCESTORS>,
-        /// So many of the newest have had no answer, and are the first to be forgotten.
-        pub unheard: u8,
-        /// True if another process may have been active since the last of those.
-        pub has_twin: bool,
-        /// True if the last of those wrote this file as it stopped, and knew of all that its key had signed.
-        pub is_final: bool,
-        /// The grants that this validator has given.
-        pub grants: List<(PublicKey, Grant), MAX_GRANTS>,
-        /// The rest of the file.
-        pub annex: Trailing<Annex>,
-    }
-}
-
-wire_struct! {
-    /// What a [`GrantFile`] has about the passing of keys from one disk to another.
-    #[derive(Default)]
-    pub struct Annex {
-        /// The guard's file. A copy of it has another name.
-        pub guard: Place,
-        /// The machine, and its boot.
-        pub host: Option<(Place, Place)>,
-        /// What this disk is to its key.
-        pub role: Role,
-        /// What it knows of that key's other disks.
-        pub past: Past,
-        /// For each grant in turn, the slot of its holder's last claim, and the holder before.
-        pub successions: List<(Slot, Option<Predecessor>), MAX_GRANTS>,
-        /// Other keys' last releases.
-        pub releases: List<(PublicKey, Release), MAX_GRANTS>,
-        /// The slots for which this disk has said that its key has no block.
-        pub passed: Trailing<List<Slots, MAX_PASSED>>,
-    }
-}
-
-/// A last field, which takes no bytes if it is absent.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Trailing<T>(pub Option<T>);
-
-impl<T: Field> Field for Trailing<T> {
-    fn write(&self, sink: &mut impl Sink) {
-        self.0.iter().for_each(|value| value.write(sink));
-    }
-
-    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
-        (!input.is_empty()).then(|| T::read(input)).transpose().map(Self)
+        Self::Granted { offer: Offer::default() }
     }
 }

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use swell_codec::Commitment;
 
-use super::grants::{Claim, Lease, Release, Terms};
+use super::grants::{Claim, ProcessId, Release, Taken, Terms, Ticket};
 use super::primitives::Into;
 use super::{Control, Field, List, Malformed, wire_enum, wire_struct};
 use crate::{ChainId, Header, PublicKey, SecretKey, Signature, Slot};
@@ -43,6 +43,12 @@ wire_enum! {
         11 => Recall,
         /// The answer to `Recall` of a process that has other links.
         12 => Kept,
+        /// The sender's grant is no longer renewed by this link's packets.
+        13 => Withdraw,
+        /// Asks whether the sender still has the grant, now that its chain has told it this slot.
+        14 => Confirm { slot: Slot },
+        /// It has. No later holder is offered what can be signed in this slot. `millis` is the voter's monotonic clock.
+        15 => Confirmed { slot: Slot, millis: u64 },
     }
 }
 
@@ -63,7 +69,8 @@ impl Signing {
             Self::Ask { .. } | Self::Answer { .. } | Self::SignedAnswer { .. } => 1,
             Self::GapAnswer { .. } | Self::SignedGapAnswer { .. } => 1,
             Self::Claim { .. } | Self::Terms { .. } | Self::Release { .. } => 1,
-            Self::Recall | Self::Kept => 1,
+            Self::Recall | Self::Kept | Self::Withdraw => 1,
+            Self::Confirm { .. } | Self::Confirmed { .. } => 1,
             Self::AskFor { .. } | Self::Released { .. } => 2,
             Self::Relay { .. } => 4,
         }
@@ -157,12 +164,31 @@ wire_enum! {
     pub enum Rank {
         /// The process yields to another.
         0 => Standby,
-        /// The process waits for its peers' evidence.
-        1 => Starting,
-        /// It waits likewise, and its disk was the last to have the key, as far as it knows.
+        /// It is a spare, which keeps the links only while it hears no other process.
+        1 => Spare,
+        /// It has yet to get the key.
+        2 => Starting,
+        /// Its disk was the last to have the key, as far as it knows. With a shared guard, it has the links.
         3 => Returning,
-        /// The process may sign.
-        2 => Active,
+        /// The operator, a handover or a new shared guard has chosen it, and it waits for its grants.
+        4 => Chosen,
+        /// It has its grants.
+        5 => Active,
+        /// It has the lease of a shared guard that peers have granted the key to.
+        6 => Leased,
+    }
+}
+
+wire_enum! {
+    /// What a process has been doing in its key's name. The least comes first.
+    #[derive(Copy, PartialOrd, Ord)]
+    pub enum Service {
+        /// Nothing.
+        0 => None,
+        /// It has had links, so it may have seen headers and given receipts.
+        1 => Links,
+        /// It may also have signed blocks.
+        2 => Blocks,
     }
 }
 
@@ -170,8 +196,10 @@ wire_struct! {
     /// One instant in one process. Nobody else can sign it before that process has sent it, so it is a nonce.
     #[derive(Copy)]
     pub struct Moment {
-        /// The process's random identifier.
-        pub process: [u8; 16],
+        /// The process, by its first name.
+        pub process: ProcessId,
+        /// It rises whenever the process begins a standby or an inquiry.
+        pub phase: u64,
         /// The process's monotonic clock.
         pub nanos: u64,
     }
@@ -185,10 +213,20 @@ wire_struct! {
         pub sent: Moment,
         /// The sender's rank.
         pub rank: Rank,
+        /// Decides between equal ranks: the revision of the sender's lease, or the slot in which it got its grants.
+        pub revision: u64,
         /// The `sent` of the beacon that this one answers.
         pub echo: Option<Moment>,
-        /// What has become of the sender's lease.
-        pub lease: Lease,
+        /// What the sender has been doing until now.
+        pub service: Service,
+        /// The name under which the sender had grants until it yielded, and what it may have signed with them.
+        pub released: Option<(ProcessId, Taken)>,
+        /// The sender's ticket, if it is a spare.
+        pub ticket: Option<Ticket>,
+        /// The spare to which the sender's disk has handed the key.
+        pub successor: Option<Ticket>,
+        /// True if the sender stops, and this is its last beacon.
+        pub is_last: bool,
     }
 }
 

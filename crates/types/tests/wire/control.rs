@@ -1,7 +1,7 @@
 //! One example of each message of custody and signing, for the golden vectors.
 
 use swell_types::wire::grants::{
-    Claim, Holder, Lease, Offer, Past, Predecessor, Release, Rival, Role, Taken, Terms,
+    Claim, Fate, Holder, Intent, Offer, Past, Predecessor, Release, Rival, Taken, Terms,
 };
 use swell_types::wire::lookup::*;
 use swell_types::wire::repair::*;
@@ -108,7 +108,7 @@ fn signings(header: Header) -> Vec<(&'static str, Control)> {
     let spans = List(vec![(header.into(), header.into())]);
     let taken = Taken { until: Some(300), lost_in: Some(7), ..Taken::default() };
     let past = Past { released: List(vec![[5; 8]]), held_in: Some(290), taken };
-    let release = Release { past: past.clone(), signature };
+    let release = Release { past: past.clone(), successor: Some([4; 8]), signature };
     let predecessor = Predecessor {
         process: [6; 8],
         left_in: 7,
@@ -119,16 +119,15 @@ fn signings(header: Header) -> Vec<(&'static str, Control)> {
     let offer = Offer { predecessor: Some(predecessor), taken, rival: Rival::Stopped };
     let claim = Claim {
         holder: Holder { process: [1; 8], socket: [2; 4] },
+        address: Some([7; 4]),
+        intent: Intent::Guarded { id: swell_types::GuardId { bytes: [8; 16] } },
         slot: 300,
         is_slot_known: true,
-        role: Role::Spare,
-        ancestors: List(vec![([3; 8], true)]),
+        ancestors: List(vec![([3; 8], Fate::Stopped)]),
         is_copy: false,
         past,
-        needs_votes: true,
-        last_used: None,
-        twin: Some(([4; 8], Lease::Unused)),
-        had_twin: true,
+        has_twin: false,
+        is_renewal: true,
         has_won: false,
     };
     let testimony = Testimony {
@@ -151,14 +150,14 @@ fn signings(header: Header) -> Vec<(&'static str, Control)> {
             Signing::SignedAnswer { witness: key, testimony: testimony.clone(), signature },
         ),
         ("Signing::Claim", Signing::Claim { claim }),
-        (
-            "Signing::Terms",
-            Signing::Terms { terms: Terms::Granted { offer, has_twin: true, is_renewal: false } },
-        ),
+        ("Signing::Terms", Signing::Terms { terms: Terms::Granted { offer } }),
         ("Signing::Release", Signing::Release { release: release.clone() }),
         ("Signing::Released", Signing::Released { release }),
         ("Signing::Recall", Signing::Recall),
         ("Signing::Kept", Signing::Kept),
+        ("Signing::Withdraw", Signing::Withdraw),
+        ("Signing::Confirm", Signing::Confirm { slot: 300 }),
+        ("Signing::Confirmed", Signing::Confirmed { slot: 300, millis: 9000 }),
         ("Signing::GapAnswer", Signing::GapAnswer { testimony: testimony.clone(), missed: 300 }),
         (
             "Signing::SignedGapAnswer",

@@ -1,0 +1,139 @@
+//! Keeps a process whose clocks all stood still, as in a paused virtual machine, from signing on leases that are over.
+//!
+//! A successor refuses every slot that could be signed when it got the key. So the paused process is harmless until it
+//! learns of a later slot, and that is where it is stopped:
+//!
+//! - By the clock, the slot then comes too early for the time that the process has counted. [`Pace`] takes the difference
+//!   off its leases.
+//! - A told slot shows nothing. So the process signs a slot only if it has asked its voters in a slot in which that one
+//!   could be signed, and so many have [confirmed](Confirmations) their grants that the rest cannot give the key away. A
+//!   voter then withholds that slot from later holders. This rule reads no clock.
+//! - With too few voters in reach for that, the process goes by the clocks of those that answer. Its leases count if
+//!   one of these clocks has kept step with its own since they were renewed, and none has not.
+//!
+//! A slot can be signed one slot early, so the question goes out a slot before a known turn, and no block waits for it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use swell_types::wire::signing::Signing;
+use swell_types::{Membership, PeerId, Slot, Time};
+
+use crate::Cx;
+use crate::slots::could_sign;
+use crate::twins::LONGEST_PAUSE;
+
+/// Of the rounds that can be signed on each side of the current one, so many are searched for a turn.
+const MAX_ROUNDS: usize = 256;
+
+/// The voters' clocks count only after this long. If the network works, the other voters have spoken by then.
+const PATIENCE: Duration = Duration::from_millis(500);
+
+/// Compares the wall clock's slots with this process's own clock.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Pace {
+    /// The height that the process is in, and when it learnt of that.
+    last: (u64, Time),
+    /// True if it came in at an unknown point of that height.
+    is_partial: bool,
+}
+
+impl Pace {
+    pub fn new(now: Time, members: &Membership) -> Self {
+        Self { last: (members.calendar().height(members.slot()), now), is_partial: true }
+    }
+
+    /// Gives the time that the wall clock has skipped, if that could matter to a lease.
+    pub fn on_chain(&mut self, now: Time, members: &Membership) -> Option<Duration> {
+        let (height, (last, since)) = (members.calendar().height(members.slot()), self.last);
+        if !members.follows_clock() || height == last {
+            return None;
+        }
+        let whole = height.saturating_sub(last).saturating_sub(u64::from(self.is_partial));
+        *self = Self { last: (height, now), is_partial: height < last };
+        let passed = members.slot_duration().saturating_mul(whole.try_into().unwrap_or(u32::MAX));
+        passed.checked_sub(now - since).filter(|&it| it >= LONGEST_PAUSE)
+    }
+}
+
+/// The told slots in which voters have confirmed their grants.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Confirmations {
+    /// The slot of each link's unanswered question. It is the nonce too, since nobody is asked before it is told.
+    asked: BTreeMap<PeerId, Slot>,
+    /// The slot of each voter's latest answer, and when that came.
+    confirmed: BTreeMap<PeerId, (Slot, Time)>,
+    /// A reading of the voter's clock on each link, and when it came.
+    clocks: BTreeMap<PeerId, (Duration, Time)>,
+    /// When a voter's clock last showed that this process's had stood still.
+    paused_at: Option<Time>,
+}
+
+impl Confirmations {
+    /// When a voter has confirmed its grant in a slot in which `slot` could be signed, if it has.
+    pub fn reach(&self, peer: PeerId, slot: Slot, members: &Membership) -> Option<Time> {
+        // A chain may publish for a far round without telling it. Only the slot that it has told can show a pause.
+        let slot = if could_sign(members.slot(), slot, members) { slot } else { members.slot() };
+        self.confirmed.get(&peer).filter(|it| could_sign(it.0, slot, members)).map(|it| it.1)
+    }
+
+    /// Since when this process's clock is known to have run, as of a moment at which it could sign `slot`.
+    pub fn steady_since(&self, now: Time, slot: Slot, members: &Membership) -> Option<Time> {
+        let has_answered =
+            |peer| self.reach(peer, slot, members).is_some_and(|at| now - at >= PATIENCE);
+        let since =
+            self.clocks.iter().filter(|it| has_answered(*it.0)).map(|(_, it)| it.1).min()?;
+        // Packets that have waited out a pause renew leases just after it.
+        Some(self.paused_at.map_or(since, |at| since.max(at + LONGEST_PAUSE)))
+    }
+
+    /// True until a link has shown its voter's clock.
+    pub fn lacks_clock(&self, peer: PeerId) -> bool {
+        !self.clocks.contains_key(&peer)
+    }
+
+    /// A link has one question at a time, however fast the chain is.
+    pub fn ask(&mut self, cx: &mut Cx, peer: PeerId) {
+        let slot = cx.members.slot();
+        let is_known =
+            self.confirmed.get(&peer).is_some_and(|it| it.0 == slot) && !self.lacks_clock(peer);
+        if !is_known && !self.asked.contains_key(&peer) {
+            self.asked.insert(peer, slot);
+            cx.send(peer, Signing::Confirm { slot });
+        }
+    }
+
+    /// Says whether the answer was asked for.
+    pub fn on_answer(&mut self, now: Time, peer: PeerId, slot: Slot, millis: u64) -> bool {
+        if self.asked.get(&peer) != Some(&slot) {
+            return false;
+        }
+        self.asked.remove(&peer);
+        self.confirmed.insert(peer, (slot, now));
+        let reading = (Duration::from_millis(millis), now);
+        let first = self.clocks.entry(peer).or_insert(reading);
+        if reading.0.saturating_sub(first.0) >= now - first.1 + LONGEST_PAUSE {
+            (*first, self.paused_at) = (reading, Some(now));
+        }
+        true
+    }
+
+    /// A link has ended, or no longer has a grant.
+    pub fn forget_link(&mut self, peer: PeerId) {
+        self.asked.remove(&peer);
+        self.clocks.remove(&peer);
+    }
+
+    /// Voters cut back a slot that was false, so its confirmations reach no further than the true one.
+    pub fn on_chain(&mut self, members: &Membership) {
+        self.confirmed.values_mut().for_each(|it| it.0 = members.slot().min(it.0));
+    }
+}
+
+/// The slots that can be signed now.
+pub(super) fn signable(members: &Membership) -> impl Iterator<Item = Slot> + '_ {
+    let (calendar, slot, steps) = (members.calendar(), members.slot(), members.leeway() - 1);
+    let late = (calendar.before(slot, steps)..slot).rev().take(MAX_ROUNDS);
+    let early = calendar.until(slot, steps).take(MAX_ROUNDS);
+    (0..=steps).flat_map(move |it| calendar.following(slot, it)).chain(late).chain(early)
+}
