@@ -291,12 +291,18 @@ class Network:
 
     def roll_back(self, node):
         self.note("damage", node=node, how="rolled back")
-        shutil.rmtree(self.disk(node))
+        self.lose_files(node)
         self.disk(node).with_name("snapshot").rename(self.disk(node))
 
     def wipe(self, node):
         self.note("damage", node=node, how="wiped")
+        self.lose_files(node)
+
+    def lose_files(self, node):
+        """The second guard file goes too, or it would hide a fault in what peers remember."""
         shutil.rmtree(self.disk(node))
+        for path in self.configs[node].parent.glob("signed-*"):
+            path.unlink()
 
     def keep_only_lane(self, node, block):
         """Overwrites, on the disk of a node that is down, the block's own chunks of other lanes."""

@@ -6,12 +6,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use swell_codec::Root;
 use swell_guard::GuardFault;
-use swell_protocol::{PublishError, Slot};
+use swell_protocol::Slot;
 use swell_store::{GuardError, Store};
 use tokio::time::{Instant, timeout};
 
 use super::Node;
 use super::jobs::permit;
+use super::publish::shows_slot_ended;
 use crate::error::Error;
 use crate::guards::Guards;
 
@@ -74,7 +75,7 @@ impl<'a> Permission<'a> {
     /// If the slot has ended during a long wait, gives the error for that wait.
     pub fn explain<T>(self, outcome: Result<T, Error>) -> Result<T, Error> {
         match (outcome, self.delay.into_inner().ok().flatten()) {
-            (Err(Error::Refused(PublishError::WrongTime { .. })), Some(delay)) => Err(delay),
+            (Err(error), Some(delay)) if shows_slot_ended(&error) => Err(delay),
             (outcome, _) => outcome,
         }
     }

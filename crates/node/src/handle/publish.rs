@@ -137,7 +137,7 @@ impl Node {
                 answer => Ok(answer),
             };
             let wait = match (self.ask(look).await?, cause_while_on_time.take()) {
-                (Ok(Err(Error::Refused(PublishError::WrongTime { .. }))), Some(cause)) => {
+                (Ok(Err(error)), Some(cause)) if shows_slot_ended(&error) => {
                     return Err(Error::Refused(cause));
                 }
                 (Ok(answer), _) => return answer,
@@ -159,6 +159,11 @@ impl Node {
             tokio::time::sleep((waited / 8).min(longest_pause)).await;
         }
     }
+}
+
+/// True for the refusals that follow the end of a slot. A stream is abandoned then.
+pub(super) fn shows_slot_ended(error: &Error) -> bool {
+    matches!(error, Error::Refused(PublishError::WrongTime { .. } | PublishError::Streamed(_)))
 }
 
 /// What a publish knows of a node that is catching up.

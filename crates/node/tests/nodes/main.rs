@@ -25,6 +25,7 @@ mod returns;
 mod rig;
 mod sequence;
 mod set_in_force;
+mod shared_guard;
 mod signing;
 mod silent_proposers;
 #[cfg(feature = "http")]
