@@ -8,6 +8,6 @@
 
 **Fix.** That of L41: nothing that a start finds is deleted until the keepers have answered, or any lost pin would have ended.
 
-**Tests.** L41's, and `tests/bugs/procedures/a_restored_node_deletes_the_only_copy_before_it_has_asked_its_keepers.py`.
+**Tests.** L41's, and `tests/run --bug L45`.
 
 **Cost.** That of L41.

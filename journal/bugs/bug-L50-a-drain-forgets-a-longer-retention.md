@@ -8,6 +8,6 @@
 
 **Fix.** Debts and listings both use `Lease::owed_slot`.
 
-**Tests.** `tests/bugs/drains/a_drain_gives_up_a_supply_from_before_the_retention_was_lowered.py`.
+**Tests.** `tests/run --bug L50`.
 
 **Cost.** Such a drain waits until peers can confirm the rest of the term.

@@ -8,6 +8,6 @@
 
 **Fix.** Against several wide segments, two must have ended so.
 
-**Test.** `tests/bugs/mends/one_earlier_restart_lets_an_upgrade_delete_confirmed_blocks.py`.
+**Test.** `tests/run --bug L72`.
 
 **Cost.** Two such restarts still hide the earlier retention, and so does one beside a single wide segment.

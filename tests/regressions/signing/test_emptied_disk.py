@@ -1,10 +1,12 @@
 """A key whose data directory is gone must not sign a slot again."""
 
 import threading
+import time
 
 import pytest
 
-from rig import block, require, until
+from regressions.steps import crowd, on_hosts, ready, start_together, told, walk
+from rig import Node, background, block, happens, in_parallel, require, until
 
 
 @pytest.mark.bug("S6")
@@ -41,3 +43,93 @@ def test_an_emptied_founder_asks_its_later_peers_before_it_signs(network, trigge
     second = founder.offer(9, block(100_000))
     timer.join()
     assert not second
+
+
+@pytest.mark.bug("S11")
+def test_witnesses_that_restart_remember_a_header_without_chunks(network, trigger):
+    """The proposer dies with its disk while it sends a block on a slow link. All three peers have
+    announced the header. In the control they are not restarted."""
+    net = on_hosts(network, 4, "--told-slots", "--schedule", 0)
+    node, *peers = net.up()
+    net.advance(1)
+    node.publish(1, block(100_000))
+    time.sleep(7)
+    net.advance(2)
+    events = [peer.events() for peer in peers]
+    node.host.cap(up_mbps=10, queue_ms=100)
+    node.publish(2, block(2_000_000), wait=None)
+    until(lambda: all(it.of_type("announced") for it in events), 3, "no header came", pause=0.01)
+    node.kill()
+    node.disk.wipe_host()
+    time.sleep(0.5)
+    if trigger:
+        in_parallel(Node.stop, peers)
+        in_parallel(Node.start, peers)
+    node.start()
+    net.advance(2)
+    net.wait_ready(seconds=90)
+    assert not node.offer(2, block(1000))
+
+
+def hog(path, is_stopped):
+    """Takes all room as soon as it is free, as a runaway log would."""
+    with open(path, "ab", buffering=0) as junk:
+        while not is_stopped.is_set():
+            try:
+                junk.write(bytes(1 << 20))
+            except OSError:
+                time.sleep(0.0005)
+
+
+@pytest.mark.bug("S7")
+def test_a_witness_whose_disk_was_full_does_not_free_a_certified_slot(network, trigger):
+    """The block expires while the witness cannot write its record. Both nodes restart, and their
+    chains replay. In the control the disk never fills."""
+    net, is_stopped = network(2, *told(100), "--schedule", 0), threading.Event()
+    node, witness = net
+    witness.disk.mount(megabytes=16)
+    net.start().advance(5)
+    net.wait_ready(seconds=40)
+    witness.header(node.publish(5, block(100_000)))
+    time.sleep(3)
+    net.sandbox.callback(is_stopped.set)
+    writer = background(lambda: trigger and hog(witness.disk.path / "junk", is_stopped))
+    walk(net, range(6, 160))
+    happens(lambda: not witness.disk.segments(), 20)
+    node.stop()
+    witness.stop()
+    is_stopped.set()
+    writer.result()
+
+    witness.disk.fill(None)
+    node.disk.wipe_host()
+    net.start(nodes=[witness, node]).advance(5)
+    happens(node.is_ready, 15)
+    assert not node.offer(5, block(100_000), wait="dispersed")
+
+
+@pytest.mark.bug("S5")
+@pytest.mark.crowd
+def test_a_large_sets_sample_frees_no_certified_slot(network, trigger):
+    """A partition parts 136 validators into 37% and 63%. The proposer gets a certificate among the
+    37%, and its key is started on a new disk among the 63%. The control has 128 validators."""
+    count = 136 if trigger else 128
+    net = crowd(network, count, "--told-slots", schedule=[0])
+    old, new, minority = net[0], net.add_spare(net[0]), count * 37 // 100
+    start_together(net)
+    net.advance(1)
+    ready(*net)
+    net.advance(5)
+    old.publish(5, block(2000), timeout_ms=20_000)
+    net.links.partition(net[:minority], [*net[minority:], new])
+    time.sleep(8)
+    net.advance(6)
+    old.publish(6, block(2000), timeout_ms=30_000)
+    old.kill()
+    time.sleep(5)
+
+    new.start().advance(6)
+    # A waiting publish slows the node's dials, so its chain waits until it is ready.
+    time.sleep(20)
+    happens(new.is_ready, 40, pause=0.5)
+    assert not new.insist(6, block(2000), 30, pause=0.5)
