@@ -81,8 +81,7 @@ async fn after_a_restart_an_empty_slot_outlasts_the_block_before_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it is called expired")]
-async fn known_issue_w119_after_a_restart_an_empty_slot_before_the_oldest_block_is_listed() {
+async fn after_a_restart_an_empty_slot_before_the_oldest_block_is_listed() {
     let cluster = Cluster::new(4);
     let nodes = cluster.start().await;
     outrun(&cluster, &nodes).await;
