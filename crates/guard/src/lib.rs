@@ -42,7 +42,7 @@ pub trait SharedGuard: Send + Sync + 'static {
         Ok(GuardState { lease: Some(0), ..GuardState::default() })
     }
 
-    /// Stores a few bytes for [`GuardState::enrolment`], unless it has some already. They show that no unguarded process
+    /// Stores a few bytes for [`GuardState::enrolment`], in place of any that it has. They show that no unguarded process
     /// can sign any more. Without them, each start waits for the other validators to grant the key.
     async fn enrol(&self, _enrolment: Vec<u8>) -> Result<(), GuardFault> {
         Ok(())
@@ -94,7 +94,7 @@ pub struct GuardState {
     pub lease: Option<u64>,
     /// All lower slots are refused.
     pub floor: Slot,
-    /// The bytes of the first [`SharedGuard::enrol`].
+    /// The bytes of the last [`SharedGuard::enrol`].
     pub enrolment: Option<Vec<u8>>,
 }
 

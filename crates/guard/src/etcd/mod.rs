@@ -190,9 +190,8 @@ impl SharedGuard for Etcd {
     }
 
     async fn enrol(&self, enrolment: Vec<u8>) -> Result<(), GuardFault> {
-        let key = self.prefix.key(ENROLMENT);
-        let (absent, write) = (Compare::absent(key.clone()), Op::put(key, enrolment));
-        self.on_record(vec![absent], vec![write], self.prefix.reads(None, &[])).await.map(drop)
+        let write = Op::put(self.prefix.key(ENROLMENT), enrolment);
+        self.on_record(Vec::new(), vec![write], self.prefix.reads(None, &[])).await.map(drop)
     }
 
     async fn prune(&self, floor: Slot) -> Result<(), GuardFault> {

@@ -61,7 +61,9 @@ struct Memory {
     first_claimed: Option<(GuardId, Slot)>,
     /// What the data directory says of that.
     first_noted: Option<(GuardId, Slot)>,
+    /// The last enrolment that this process has made, and the last that it has stored.
     enrolment: Option<Enrolment>,
+    stored_enrolment: Option<Enrolment>,
     /// The floor that the key's certified blocks allow.
     prunable: Slot,
 }
@@ -184,7 +186,8 @@ impl Inner {
     /// Polls the guard and tells the protocol, until the node stops.
     async fn watch(&self, mailer: &Mailer) {
         let mut prune_at = Instant::now();
-        let look = |driver: &mut Driver| (driver.swarm().wants_lease(), None::<Slot>);
+        let look =
+            |driver: &mut Driver| (driver.swarm().wants_lease(), driver.swarm().last_signed());
         while let Some((wants_lease, signed)) = mailer.ask(look).await {
             let last_signed = {
                 let mut memory = self.memory();
@@ -194,14 +197,17 @@ impl Inner {
             let state = timeout(PATIENCE, self.guard.poll(GuardPoll { wants_lease, last_signed }));
             let state = state.await.unwrap_or_else(|_| Err(no_answer()));
             self.report(&state, mailer);
-            let (enrolment, prunable) = {
+            let (enrolment, is_new, prunable) = {
                 let memory = self.memory();
-                (memory.enrolment, memory.prunable)
+                (memory.enrolment, memory.enrolment != memory.stored_enrolment, memory.prunable)
             };
             // Whatever fails here is tried again after a later poll.
             if let Ok(GuardState { enrolment: stored, floor, .. }) = state {
-                if let (Some(enrolment), None) = (enrolment, stored) {
-                    timeout(PATIENCE, self.guard.enrol(enrolment.encoded())).await.ok();
+                // A record that has a new id has no enrolment, and the old one still holds.
+                if let Some(it) = enrolment.filter(|_| is_new || stored.is_none()) {
+                    if let Ok(Ok(())) = timeout(PATIENCE, self.guard.enrol(it.encoded())).await {
+                        self.memory().stored_enrolment = enrolment;
+                    }
                 } else if prunable > floor && Instant::now() >= prune_at {
                     prune_at = Instant::now() + PRUNE_GAP;
                     timeout(PATIENCE, self.guard.prune(prunable)).await.ok();
