@@ -126,11 +126,7 @@ def pytest_collection_modifyitems(config, items):
             reason = " ".join(["open", *_bugs(item)])
             item.add_marker(pytest.mark.xfail(raises=AssertionError, reason=reason))
     config.hook.pytest_deselected(items=[it for it in items if not _is_chosen(it, config.option)])
-    items[:] = sorted((it for it in items if _is_chosen(it, config.option)), key=_longest_first)
-
-
-def _longest_first(item):
-    return -max((mark.args[0] for mark in item.iter_markers("seconds")), default=0)
+    items[:] = [it for it in items if _is_chosen(it, config.option)]
 
 
 # Verdicts.
