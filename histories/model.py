@@ -522,6 +522,12 @@ class Model(World):
     def check_missing(self, record, node, block):
         self.counts["judged misses"] += 1
         first, last = node.verdicts.get(block, (float("inf"), 0))
+        slots = [slot for slot, _ in self.attempts[block]]
+        if block in self.supplied:
+            slots.append(self.height_at(self.supplied[block]) * self.rounds)
+        if record["slot"] is None and slots and not self.is_retained(max(slots), record["t"]):
+            # Only a get that names a slot can be told that the block has expired.
+            return
         # If the bytes were published again since its verdict, it may truly be missing them.
         if first < record["t0"] and all(at < first for at in self.attempts[block].values()):
             self.fail(record, "a verdict goes back to missing")
