@@ -154,7 +154,7 @@ pub enum Error {
     /// The disk should hold what was asked for, and was slow, or failed to take it or to give it back.
     #[error("the node has had this, but did not get it back in time; try again, or check its disk")]
     Unreadable,
-    /// The disk has not ended a read or a write for 10 s. What it was asked to write may still be written.
+    /// The disk has not ended a read or a write for 10 s, or 18 s for a supply. What it was asked to write may still be written.
     #[error("{}", Reason::DiskSlow)]
     DiskStalled,
     /// The node has been shut down.

@@ -138,8 +138,9 @@ def test_every_call_ends_beside_a_frozen_disk(network):
         assert all(it.status and it.status < 500 and it.seconds < 2 for it in reads), reads
         assert node.get(NOTHING, 100) == "missing"
         writes.append(background(node.begin_drain))
-        for reply in (it.result() for it in writes):
-            assert reason(reply) == (503, "disk_slow") and reply.seconds < 12, reply
+        for write, most_s in zip(writes, [20, 20, 12, 12, 12], strict=True):
+            reply = write.result()
+            assert reason(reply) == (503, "disk_slow") and reply.seconds < most_s, reply
     require(node.cancel_drain(), "the drain is not cancelled")
     assert happens(node.is_ready, 20)
     assert node.offer_supply(block())

@@ -10,7 +10,7 @@ use swell_store::{Kept, Store};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Node;
-use super::disk::DISK_PATIENCE;
+use super::disk::{DISK_PATIENCE, SUPPLY_PATIENCE};
 use super::jobs::{Permit, permit, run_blocking};
 use crate::driver::Driver;
 use crate::driver::sets::{self, Source};
@@ -34,8 +34,11 @@ impl Node {
     pub(crate) async fn give_set(&self, set: ValidatorSet, source: Source) -> Result<(), Error> {
         // An earlier call has the permit for the checks of its keys, its peers' word, and the disk.
         let permit = timeout(3 * DISK_PATIENCE, permit(&self.0.jobs.saving_epoch));
-        let permit =
-            self.unless_disk_stalls(async { permit.await.map_err(|_| Error::DiskStalled) }).await?;
+        let permit = self
+            .unless_disk_stalls(DISK_PATIENCE, async {
+                permit.await.map_err(|_| Error::DiskStalled)
+            })
+            .await?;
         let (slot, is_computed) = (set.first_slot, matches!(set.turns, Turns::Computed(_)));
         let places = move |driver: &mut Driver| {
             (driver.addresses.set(slot).is_some(), driver.has_only_file_of_set(slot))
@@ -209,7 +212,7 @@ impl Node {
     /// the set of its slot gives [`Error::CatchingUp`] likewise, until peers say that it is in it.
     /// So does one that has lost its peers for 5 s,
     /// unless it has two thirds of the stake, or another has just published the block. It keeps the block all the same.
-    /// A disk that has been at one write for 10 s gives [`Error::DiskStalled`], and may yet keep the block.
+    /// A disk that has been at one write for 18 s gives [`Error::DiskStalled`], and may yet keep the block.
     ///
     /// [`Event::Wanted`]: crate::Event::Wanted
     pub async fn supply(&self, block: impl Into<Bytes>) -> Result<Root, Error> {
@@ -224,6 +227,7 @@ impl Node {
         }
         let block = block.into();
         self.unless_disk_stalls(
+            SUPPLY_PATIENCE,
             self.unattended(async move |node| node.take_supply(slot, block).await),
         )
         .await

@@ -15,6 +15,8 @@ use crate::shed::Shed;
 
 /// A disk that takes longer than this over one job has stopped working.
 pub(super) const DISK_PATIENCE: Duration = Duration::from_secs(10);
+/// A supply waits longer for one write. A busy disk can take 15 s over a sync, and a chain that is refused loses its vote.
+pub(super) const SUPPLY_PATIENCE: Duration = Duration::from_secs(18);
 
 impl Node {
     /// Runs `work` on a blocking thread, which keeps the permit until it is over.
@@ -40,15 +42,16 @@ impl Node {
         timeout(DISK_PATIENCE, reading).await.map_err(|_| self.stalled())?
     }
 
-    /// Waits for a call that needs the node's own writes, however long it queues, while the disk makes progress.
+    /// Waits for a call that needs the node's own writes, however long it queues, while no write takes longer than `patience`.
     pub(super) async fn unless_disk_stalls<T>(
         &self,
+        patience: Duration,
         call: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
         let stall = async {
             loop {
-                match DISK_PATIENCE.checked_sub(self.ask(|driver| driver.disk.write_time()).await?)
-                {
+                let write_time = self.ask(|driver| driver.disk.write_time()).await?;
+                match patience.checked_sub(write_time) {
                     Some(left) => sleep(left).await,
                     None => return Err(self.stalled()),
                 }

@@ -331,7 +331,7 @@ pub async fn set_proposer(
         (status = 200, body = Supplied),
         (status = 409, body = Problem, description = "The node holds too many supplied blocks, or is `draining`. Peers that wanted this one still get it"),
         (status = 413, body = Problem, description = "The block is too large"),
-        (status = 503, body = Problem, description = "`standby`: another node runs with this key; `left_set`: this node has left the validator set; or `catching_up`: it lacks a set, or reaches no peer; or the `reason` `disk_slow`: the disk has not answered for 10 s"),
+        (status = 503, body = Problem, description = "`standby`: another node runs with this key; `left_set`: this node has left the validator set; or `catching_up`: it lacks a set, or reaches no peer; or the `reason` `disk_slow`: the disk has not answered for 18 s"),
         (status = 507, body = Problem, description = "It could not be saved"),
     )
 )]
