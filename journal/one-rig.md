@@ -25,11 +25,15 @@
 
 The cases that lose or restore a guard also delete the second guard file. Otherwise that file would refuse the slot, and the rule that the case is about would go untested.
 
+S8 and S10 now tell the slot 2 s before they cut the node off. A node that hears no voter no longer signs a slot that it is told later, so S10 could not set up, and S8 passed without a first block. Both still fail at 2e02cc78.
+
+Of a sample of 23 cases on 2e02cc78, 21 fail by their own assertion. L15's old script passes there too. The other is K3 with keepers that stop cleanly, a variant that the old runner never ran.
+
 No launcher could go yet: each still serves a script about a wrong answer or a lost turn.
 
 ## Times
 
-With 9ef0a9f2, ten at a time on four busy cores, 115 scripts of these kinds took 5,470 s in all and 1,500 s of CPU. Half of that CPU is L34, with its 70,000 blocks. K4 and one variant of L24 must wait out the default retention, so no run is shorter than eleven minutes. Seven more start over 128 nodes each. Those were not timed, and CI runs them after most other tests.
+With 9ef0a9f2, ten at a time on four busy cores, 115 scripts of these kinds took 5,470 s in all and 1,500 s of CPU. Half of that CPU is L34, with its 70,000 blocks. K4 and one variant of L24 must wait out the default retention, so no run is shorter than eleven minutes. Seven more start over 128 nodes each. The two of those that were timed took 104 and 154 s. CI runs all seven after most other tests.
 
 **A wrong guess.** Sorting the longest cases first made a run of 88 take 22 minutes. pytest-xdist deals each worker two neighbours at the start, so one worker got both cases of eleven minutes. `schedule.py` now puts a short case after each long one.
 

@@ -81,7 +81,7 @@ def network(request, swell, sandbox):
 
     yield make
     if request.node.stash.get(HAS_FAILED, False) or request.config.option.keep:
-        kept.mkdir(parents=True)
+        kept.mkdir(parents=True, exist_ok=True)
         record.save(kept / "record.jsonl")
         for log in sandbox.folder.glob("logs/*.log"):
             shutil.copy(log, kept)

@@ -1,6 +1,7 @@
 """A key signs one block for a slot also if its guard is damaged, or its clock leaps.
 
 Where a guard is damaged, the second guard file is lost too, since it would refuse by itself.
+A node is told its slot before it is cut off, or it would not sign the first block.
 """
 
 import os
@@ -32,9 +33,10 @@ def test_a_lost_guard_remembers_the_roots_that_it_reads_late(network, trigger):
     node.publish(5, block(100_000))
     net.advance(10)
     time.sleep(4)
+    node.advance(40)
+    time.sleep(2)
     with net.links.cut([node]):
         fail_store(node, Fault.FULL)
-        node.advance(40)
         node.publish(40, block(60_000), wait=None)
         node.kill()
         zero_guard(node, (0, 1, 3, 4))
@@ -62,10 +64,11 @@ def test_a_streamed_round_is_not_signed_again_after_the_guard_is_lost(network, t
     net[1].publish(100, block(100_000))
     net.advance(200)
     time.sleep(4)
+    node.advance(212, proposer=node)
+    time.sleep(2)
     with net.links.cut([node]):
         # The guard and `rounds` are overwritten in place, so they still work on a full disk.
         node.disk.limit_files(size=32_768)
-        node.advance(212, proposer=node)
         if trigger:
             writer = node.open_stream(212)
             for _ in range(3):
