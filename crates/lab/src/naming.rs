@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use swell_protocol::wire::Packet;
+use swell_protocol::wire::{Packet, Run};
 use swell_protocol::{
     Engine, Event, FollowerId, Input, Output, PeerId, PublicKey, Swarm, Time, live,
 };
@@ -74,6 +74,11 @@ impl Renamed {
         self.outwards = self.inwards.iter().map(|(&outer, &inner)| (inner, outer)).collect();
     }
 
+    /// `None` for a peer that the engine does not hear.
+    fn inner_of(&self, peer: PeerId) -> Option<PeerId> {
+        self.inwards.get(&peer).copied().or((!self.is_closed).then_some(peer))
+    }
+
     fn outer(&self, peer: PeerId) -> PeerId {
         self.outwards.get(&peer).copied().unwrap_or(peer)
     }
@@ -89,13 +94,16 @@ impl Engine for Renamed {
             | live::Input::Overhead { peer: Some(peer), .. },
         ) = &mut input
         {
-            match self.inwards.get(peer) {
-                Some(inner) => *peer = *inner,
-                None if self.is_closed => return,
-                None => {}
-            }
+            let Some(inner) = self.inner_of(*peer) else { return };
+            *peer = inner;
         }
         self.inner.handle(now, input);
+    }
+
+    fn handle_run(&mut self, now: Time, peer: PeerId, run: Run) {
+        if let Some(peer) = self.inner_of(peer) {
+            self.inner.handle_run(now, peer, run);
+        }
     }
 
     fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)> {

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use rustc_hash::FxHashMap;
 use swell_codec::{Commitment, Proof, Root};
-use swell_protocol::wire::{Message, Packet, Piece, PieceId};
+use swell_protocol::wire::{Message, Packet, Piece, PieceId, Run};
 use swell_protocol::{
     BlockId, Engine, Input, MAX_ITEM_BLOBS, Output, PeerId, Recipe, Slot, Swarm, Time, live,
 };
@@ -287,6 +287,11 @@ impl Engine for Probed {
             _ => {}
         }
         self.inner.handle(now, input);
+    }
+
+    fn handle_run(&mut self, now: Time, peer: PeerId, run: Run) {
+        run.clone().into_packets().for_each(|packet| self.inspect(peer, &packet));
+        self.inner.handle_run(now, peer, run);
     }
 
     fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)> {

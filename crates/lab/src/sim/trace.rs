@@ -46,6 +46,12 @@ impl Engine for Traced {
         decisions(self.now, || self.inner.handle(now, input));
     }
 
+    fn handle_run(&mut self, now: Time, peer: PeerId, run: swell_protocol::wire::Run) {
+        self.now = self.clock.when(now);
+        run.clone().into_packets().for_each(|it| packet(self.now, "from", peer, &it));
+        decisions(self.now, || self.inner.handle_run(now, peer, run));
+    }
+
     fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)> {
         self.now = self.clock.when(now);
         let next = decisions(self.now, || self.inner.poll_transmit(now));

@@ -1,6 +1,7 @@
 //! Everybody waits for the proposer, so no mistake of its own, and no entry, may hold its block up.
 
 use rayon::prelude::*;
+use swell_lab::check::Status;
 use swell_lab::plan::{Overrides, Plan};
 use swell_lab::scenario::Scenario;
 
@@ -85,4 +86,20 @@ fn the_first_block_of_a_local_network_does_not_wait_for_its_links_to_be_measured
         expect.live_before_s = 0";
     let outcome = run_seed(text, 0).holds(&["P4"]);
     assert!(outcome.summary.p99_s.unwrap() < 0.2);
+}
+
+/// Resent seeds then often repeat held ones, and go on with a new one that the next read of the socket brings.
+#[test]
+fn heavy_loss_among_short_reads_aborts_no_node_and_costs_only_time() {
+    let text = "validators = { count = 5, classes = [{ mbps = 100 }] }
+        network = { loss = { rate = 0.25 }, read_datagrams = 2 }
+        blocks = { count = 2, size_mb = 16 }";
+    let outcome = run_seed(text, 0);
+    let broken = outcome.verdicts.predicates.iter().filter(|it| it.status() == Status::Broken);
+    assert!(broken.map(|it| &it.id).all(|id| id.starts_with("P2")), "{}", outcome.verdicts);
+    assert!((1..5).any(|validator| outcome.held_at(validator, 0).is_some()));
+    assert_eq!(
+        outcome.total(|counters| counters.offences.get(swell_protocol::Offence::BadChunk)),
+        0
+    );
 }

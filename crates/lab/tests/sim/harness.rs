@@ -13,9 +13,10 @@ use swell_lab::scenario::Scenario;
 use swell_lab::sim::Simulation;
 use swell_lab::summary::Summary;
 use swell_protocol::custody::{self, DiskJob, DiskNews};
-use swell_protocol::wire::Packet;
+use swell_protocol::wire::{Packet, Run};
 use swell_protocol::{
     Claim, Counters, Engine, Epoch, Header, IndexSet, Input, Output, PeerId, Swarm, Time, ToSave,
+    live,
 };
 
 /// The plan of `count` validators on 10-40 Mbps links across the world. `rest` is the remainder of
@@ -45,6 +46,12 @@ pub trait Meddler: Send + 'static {
         swarm.handle(now, input);
     }
 
+    /// Takes a run. By default [`input`](Self::input) sees each of its packets.
+    fn run(&mut self, now: Time, peer: PeerId, run: Run, swarm: &mut dyn Engine) {
+        run.into_packets()
+            .for_each(|it| self.input(now, live::Input::Packet(peer, it).into(), swarm));
+    }
+
     /// Gives what is sent in place of one packet.
     fn packet(&mut self, _to: PeerId, packet: Packet) -> Vec<Packet> {
         vec![packet]
@@ -60,7 +67,11 @@ pub trait Meddler: Send + 'static {
     }
 }
 
-impl Meddler for () {}
+impl Meddler for () {
+    fn run(&mut self, now: Time, peer: PeerId, run: Run, swarm: &mut dyn Engine) {
+        swarm.handle_run(now, peer, run);
+    }
+}
 
 /// A disk that confirms a whole block and keeps only the node's lane of it, as if the rest had
 /// rotted at once. The node finds out when it reads. Its client is told only of what was kept, so
@@ -148,6 +159,11 @@ impl<M: Meddler> Engine for Meddled<M> {
     fn handle(&mut self, now: Time, input: Input) {
         self.now = now;
         self.meddler.input(now, input, self.inner.as_deref_mut().unwrap());
+    }
+
+    fn handle_run(&mut self, now: Time, peer: PeerId, run: Run) {
+        self.now = now;
+        self.meddler.run(now, peer, run, self.inner.as_deref_mut().unwrap());
     }
 
     fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)> {
