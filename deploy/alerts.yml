@@ -112,11 +112,13 @@ groups:
           description: It fetches them again, but the disk should be checked.
 
       - alert: SwellIncompatiblePeers
-        expr: increase(swell_transport_dropped_total{reason=~"mismatch|no_common_version"}[5m]) > 0
+        expr: >-
+          increase(swell_transport_dropped_total{reason=~"mismatch|no_common_version"}[5m]) > 0
+          or increase(swell_dropped_total{reason="missing_feature"}[5m]) > 0
         for: 15m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} keeps meeting another chain or wire version"
+          summary: "{{ $labels.instance }} keeps meeting another chain or wire version, or a missing feature"
           description: Its log has the addresses; swell doctor tells whether they are validators.
 
       - alert: SwellPeerMisbehaving

@@ -104,6 +104,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [The record against the promises](the-record-against-the-promises.md): what held under faults, row by row.
 - [Aborts and stale answers](aborts.md), and why the fuzzer had missed them.
 - [A run that grew after it was hashed](hashed-runs.md), and an audit of what a peer can make panic.
+- [A wire that can grow](a-wire-that-can-grow.md): lengths, skipped kinds, and features on each link.
 - [A proposer that seemed to upload 875 times its block](upload-of-tiny-blocks.md): three faults of the measure.
 - [Attackers that collude](attackers.md), and what each attack did to the first version.
 - [Relays and receivers under attack](relays-under-attack.md): levels, challengers, and grants that junk takes away.

@@ -24,7 +24,6 @@ The bug is put back by [a patch](../bench/experiments/planted-bugs/growing-run.p
 |---|---|
 | simulator: 5 validators on 100 Mbps, 6 blocks of 16 MB, 25% loss, reads of 2 | 6 seeds of 6; with 2 blocks, 2 of 2 |
 | simulator: 8 MB, 10% loss in bursts, 10 ms of jitter | 0 of 6 |
-| fuzzer, with bursts that are cut between two reads | FUZZ |
 
 Taking runs whole left the simulated p50 and p99 unchanged to the millisecond in `five-regions`, `proposers/everybody` and `few/one-of-4-lags-and-one-replays-on-fast-links`. The worst pair of the second moved from 0.418 to 0.444 s.
 

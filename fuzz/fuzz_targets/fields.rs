@@ -11,7 +11,12 @@ use swell_protocol::wire::{Control, Field, Spare};
 use swell_protocol::{AnyCertificate, Claim, PinRecord};
 
 fn check<T: Field + Debug + PartialEq>(bytes: &Bytes) {
-    if let Ok(value) = T::read(&mut bytes.clone()) {
+    let read = T::read(&mut bytes.clone());
+    match T::read_or_skip(bytes.clone()) {
+        Ok(None) => assert!(read.is_err(), "a known kind is skipped"),
+        known => assert_eq!(known.transpose().unwrap(), read),
+    }
+    if let Ok(value) = read {
         let mut again = Bytes::from(bytes_of(&value));
         assert_eq!(T::read(&mut again), Ok(value));
         assert!(again.is_empty());

@@ -1,10 +1,33 @@
 //! Any datagram is refused, or is a packet that survives being written and read again. A run's decoder agrees.
+//! Any bytes in a message's place change nothing else in the packet.
 #![no_main]
 
 use bytes::Bytes;
-use swell_protocol::wire::{MAX_PACKET_BYTES, Packet, PieceId, RunDecoder};
+use swell_protocol::wire::{
+    BuildName, MAX_PACKET_BYTES, Message, Packet, PieceId, RunDecoder, Stamp,
+};
+
+fn check_as_message(body: &[u8]) {
+    let stamp = Some(Stamp { number: 0, ticks: 0, urgent: false });
+    let (unknown, last) = (Message::Unknown(body.into()), (1, Message::Keep(true)));
+    let mut bytes = Vec::new();
+    Packet { stamp, messages: vec![(0, unknown.clone()), last.clone()], ..Packet::default() }
+        .encode(&mut bytes);
+    let Ok(Packet { messages, .. }) = Packet::decode(bytes.into()) else { return };
+    assert_eq!(messages[1..], [last]);
+    match &messages[0].1 {
+        Message::Unknown(_) => assert_eq!(messages[0].1, unknown),
+        Message::Hello(hello) => {
+            let name = hello.build.as_str();
+            assert!(name.len() <= BuildName::MAX_BYTES && name.is_ascii());
+            assert!(!name.contains(char::is_control));
+        }
+        _ => {}
+    }
+}
 
 libfuzzer_sys::fuzz_target!(|datagram: &[u8]| {
+    check_as_message(datagram);
     let mut decoder = RunDecoder::new(2);
     let begins_run = decoder.try_push(datagram);
     let Ok(packet) = Packet::decode(Bytes::copy_from_slice(datagram)) else {

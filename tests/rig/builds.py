@@ -52,6 +52,17 @@ def earlier(disk_format):
 
 
 @functools.cache
+def rehearsal():
+    """The program with one more feature of the wire, and with messages that only it knows."""
+
+    def make():
+        run(REPOSITORY / "scripts/build-rehearsal", TARGET / "rehearsal")
+        return TARGET / "rehearsal/debug/swell"
+
+    return _named_or_made("SWELL_REHEARSAL", make)
+
+
+@functools.cache
 def lying_peer(name):
     """`liar` or `crooked`. These speak the wire protocol, so they do use Swell's crates."""
 

@@ -52,6 +52,12 @@ def earlier(request):
 
 
 @pytest.fixture(scope="session")
+def rehearsal():
+    """A build that stands for a later release of the same wire version."""
+    return builds.rehearsal()
+
+
+@pytest.fixture(scope="session")
 def liar():
     """Starts a `Liar`."""
     return functools.partial(Liar, builds.lying_peer("liar"))

@@ -227,6 +227,12 @@ impl Builder {
         self
     }
 
+    /// What peers' operators see as this node's build, in 64 characters at most. The default is Swell's release.
+    pub fn build_name(mut self, name: &str) -> Self {
+        self.config.hello.build = swell_protocol::wire::BuildName::new(name);
+        self
+    }
+
     /// How many threads encode and rebuild. The default is one for each core, and eight at most.
     pub fn coding_threads(mut self, threads: usize) -> Self {
         self.coding_threads = threads;

@@ -72,7 +72,7 @@ impl Daemon {
         Ok(Self { runtime, terminate, interrupt, hangup, version: env!("CARGO_PKG_VERSION") })
     }
 
-    /// Names the build in the log.
+    /// Names the build in the log, and to peers.
     #[must_use]
     pub fn of_version(self, version: &'static str) -> Self {
         Self { version, ..self }
@@ -128,7 +128,7 @@ pub fn run(
     let secrets = Arc::new(Secrets { key, token, read_only_token, tls: tls.map(|it| it.1) });
     let monitor = config.monitor.map(Server::bind_monitor).transpose()?;
     runtime.block_on(async {
-        let node = epochs::start(builder, config).await?;
+        let node = epochs::start(builder.build_name(version), config).await?;
         tracing::info!(
             version,
             wire = VERSIONS.end(),

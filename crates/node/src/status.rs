@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use swell_codec::Root;
 use swell_protocol::Reason;
 pub use swell_protocol::{
-    AheadStatus, BlockState, BlockStatus, CustodyStatus, LaneStatus, NextEpoch, PeerStatus,
+    AheadStatus, BlockState, BlockStatus, CustodyStatus, LaneStatus, NextEpoch, PeerStatus, Remote,
     RosterStatus, Status as SwarmStatus, UpstreamStatus,
 };
 

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use swell_node::Status;
-use swell_protocol::{Confidence, CustodyStatus, NextEpoch, PeerStatus, RosterStatus};
+use swell_protocol::{Confidence, CustodyStatus, NextEpoch, PeerStatus, Remote, RosterStatus};
 
 use crate::client::{Client, Target};
 
@@ -20,7 +20,7 @@ pub struct Args {
     /// Print everything, as one JSON object
     #[arg(long)]
     json: bool,
-    /// List every peer
+    /// List every peer, with its address, build and features
     #[arg(long)]
     peers: bool,
     /// Wait this long for the validator to be up and ready, and fail if it is not
@@ -182,22 +182,32 @@ fn lanes(out: &mut impl Write, status: &Status) -> io::Result<()> {
 }
 
 fn upstreams(out: &mut impl Write, status: &Status) -> io::Result<()> {
-    writeln!(out, "\nupstream      round trip    brought")?;
+    writeln!(out, "\nupstream      round trip    brought  {REMOTE_HEADING}")?;
     for upstream in &status.swarm.upstreams {
         let rtt = upstream.rtt_ms.map_or("no answer".into(), |ms| format!("{ms:.1} ms"));
-        writeln!(out, "{:.12}  {rtt:>10}  {:>9}", upstream.key, size(upstream.useful_bytes))?;
+        let (brought, remote) = (size(upstream.useful_bytes), describe(&upstream.remote));
+        writeln!(out, "{:.12}  {rtt:>10}  {brought:>9}  {remote}", upstream.key)?;
     }
     Ok(())
 }
 
 fn peers(out: &mut impl Write, peers: &[PeerStatus]) -> io::Result<()> {
-    writeln!(out, "\npeer          lane  round trip")?;
-    for PeerStatus { key, lane, rtt_ms, silent, .. } in peers {
+    writeln!(out, "\npeer          lane  round trip  {REMOTE_HEADING}")?;
+    for PeerStatus { key, lane, rtt_ms, silent, remote } in peers {
         let lane = lane.map_or("-".into(), |lane| lane.to_string());
         let note = if *silent { "  silent" } else { "" };
-        writeln!(out, "{key:.12}  {lane:>4}  {rtt_ms:>7.1} ms{note}")?;
+        writeln!(out, "{key:.12}  {lane:>4}  {rtt_ms:>7.1} ms  {}{note}", describe(remote))?;
     }
     Ok(())
+}
+
+const REMOTE_HEADING: &str = "address                build                        features";
+
+/// A peer's address, build and features.
+fn describe(Remote { build, features, address }: &Remote) -> String {
+    let address = address.map_or("-".into(), |it| it.to_string());
+    let features = if features.is_empty() { "-".into() } else { features.join(",") };
+    format!("{address:<21}  {:<27}  {features}", build.as_deref().unwrap_or("-"))
 }
 
 fn blocks(out: &mut impl Write, status: &Status) -> io::Result<()> {

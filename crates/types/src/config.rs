@@ -72,6 +72,8 @@ pub struct Config {
     pub withdrawn_sets: Vec<(Slot, u64)>,
     /// The keys of a follower's upstreams. Upstream `i` is `PeerId(i)`. A validator has none.
     pub upstreams: Vec<PublicKey>,
+    /// The features that it offers and requires on each link, and the name of its build.
+    pub hello: crate::wire::Hello,
     /// Seeds every random choice. Peers should not be able to guess it.
     pub seed: [u8; 32],
 }
@@ -109,6 +111,7 @@ impl Config {
             has_had_peers: false,
             withdrawn_sets: Vec::new(),
             upstreams: Vec::new(),
+            hello: crate::wire::Hello::of_this_build(),
             seed,
         }
     }

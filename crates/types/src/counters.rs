@@ -66,6 +66,12 @@ pub enum Dropped {
     EarlyMessage,
     /// A message beyond its sender's rate limit.
     FloodMessage,
+    /// A message of a kind that only a later release knows.
+    UnknownMessage,
+    /// A section of a packet that only a later release knows.
+    UnknownSection,
+    /// A link that was closed because one end requires a feature that the other lacks.
+    MissingFeature,
     /// A link that was closed because its control messages were not being taken.
     ClogLink,
     /// A report to a proposer, or of a late header to followers, that made room for a newer one.
@@ -134,6 +140,9 @@ pub enum Incident {
     Equivocation,
     /// A control packet had to wait for the upload budget.
     ControlHeld,
+    /// A peer has said that its link to this node has the feature of the rehearsal.
+    #[cfg(feature = "rehearsal")]
+    Rehearsal,
     /// The disk did not give chunks back.
     LoadFailed,
     /// The disk did not take chunks for custody.

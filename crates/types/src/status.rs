@@ -98,6 +98,9 @@ pub struct UpstreamStatus {
     pub rtt_ms: Option<f64>,
     /// Wire bytes of the pieces that it was the first to bring.
     pub useful_bytes: u64,
+    /// Its build, features and address, if it is connected.
+    #[serde(flatten)]
+    pub remote: Remote,
 }
 
 /// An epoch that has yet to begin.
@@ -166,6 +169,21 @@ pub struct PeerStatus {
     pub rtt_ms: f64,
     /// Whether it has stopped answering.
     pub silent: bool,
+    /// Its build, features and address.
+    #[serde(flatten)]
+    pub remote: Remote,
+}
+
+/// The other end of a link. Only the address has been checked.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Remote {
+    /// What it calls its build, in 64 printable ASCII characters at most. It is absent until the peer has said.
+    pub build: Option<String>,
+    /// The features that it offers. One that this node does not know is named by its bit, as in `bit-12`.
+    pub features: Vec<String>,
+    /// Where its packets come from. Only a node's driver knows this.
+    pub address: Option<std::net::SocketAddr>,
 }
 
 /// How far a block has come at this node.

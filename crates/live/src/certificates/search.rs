@@ -253,6 +253,10 @@ impl Search {
             requests.extend(self.asker.choose_links(&signers, peers));
         }
         for request @ Request { peer, lane } in requests {
+            if lane {
+                // A proposer's cap serves last the peers that it has sent most, and a whole lane would wait for one of those.
+                cx.raise(Signal::Favour(peer, usize::MAX));
+            }
             match self.tally {
                 Tally::Receipts(_) => self.asker.ask_for_receipts(cx, request, &header, is_late),
                 Tally::Shares { .. } => {

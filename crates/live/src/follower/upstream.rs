@@ -183,7 +183,8 @@ impl Upstream {
     pub fn status(&self) -> UpstreamStatus {
         let rtt = self.link().filter(|link| link.silent_since().is_none()).and_then(Link::rtt);
         let rtt_ms = rtt.map(|rtt| rtt.as_secs_f64() * 1e3);
-        UpstreamStatus { key: self.key, rtt_ms, useful_bytes: self.useful_bytes }
+        let remote = self.link().map(Link::remote).unwrap_or_default();
+        UpstreamStatus { key: self.key, rtt_ms, useful_bytes: self.useful_bytes, remote }
     }
 }
 

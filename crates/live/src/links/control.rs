@@ -258,7 +258,7 @@ fn heap_bytes(message: &Message) -> usize {
             Certify::Shares { aggregate, .. } => aggregate.signers.memory_bytes(),
             _ => 0,
         },
-        Message::Control(_) => message.encoded_len(),
+        Message::Control(_) | Message::Unknown(_) => message.encoded_len(),
         _ => 0,
     }
 }

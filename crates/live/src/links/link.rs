@@ -15,11 +15,11 @@ use super::control::Control;
 use super::inbound::{ACK_DELAY, Inbound};
 use super::outbound::{Cargo, Outbound, Sent};
 use super::windows::{DEFAULT_PACKETS, ReceiveWindow};
-use crate::Time;
 use crate::bucket::Bucket;
 use crate::capacity::{Intake, PADDED_BYTES, Sample};
 use crate::signal::{Alias, Shipment};
-use crate::wire::{Ack, FRAMING_BYTES, Hop, Message, Packet, Piece, Run, Stamp, ticks};
+use crate::wire::{Ack, FRAMING_BYTES, Hello, Hop, Message, Packet, Piece, Run, Stamp, ticks};
+use crate::{Remote, Time};
 
 /// A grant that has changed by this factor is not kept waiting for the next acknowledgement.
 const GRANT_STEP: f64 = 1.12;
@@ -86,6 +86,8 @@ pub(crate) struct Link {
     repeats_next: bool,
     /// The copies of those messages, until they have gone. Only the originals wait for an acknowledgement.
     copies: Vec<(u16, Message)>,
+    /// Absent until the peer's first message has had its turn.
+    peer_hello: Option<Box<Hello>>,
 }
 
 impl Link {
@@ -112,6 +114,7 @@ impl Link {
             silent: false,
             repeats_next: false,
             copies: Vec::new(),
+            peer_hello: None,
         }
     }
 
@@ -244,6 +247,11 @@ impl Link {
                     self.copies.clone_from(&packet.messages);
                 }
                 self.gather_from(now);
+                #[cfg(feature = "rehearsal")]
+                {
+                    packet.sections =
+                        [crate::wire::Section { kind: 0xEE, bytes: "!".into() }].into();
+                }
             }
             let urgent = probing || self.needs_prompt_ack(now, &packet);
             if urgent {
@@ -504,8 +512,8 @@ impl Link {
         self.control.price_of(messages)
     }
 
-    /// Takes in a stamped packet, and returns the messages whose turn has come. `None` means that
-    /// they are too early to keep; the packet is then not acknowledged, and will come again.
+    /// Takes in a stamped packet, and returns the messages whose turn has come, without the peer's `Hello` and unknown
+    /// ones. `None` means that they are too early to keep; the packet is then not acknowledged, and will come again.
     pub fn receive(
         &mut self,
         now: Time,
@@ -514,8 +522,30 @@ impl Link {
         messages: Vec<(u16, Message)>,
     ) -> Option<(Sample, Vec<Message>)> {
         self.heard_at = now;
-        (self.control.has_room_for(&messages))
-            .then(|| (self.inbound.receive(now, stamp, wire_bytes), self.control.receive(messages)))
+        if !self.control.has_room_for(&messages) {
+            return None;
+        }
+        let sample = self.inbound.receive(now, stamp, wire_bytes);
+        let mut ready = self.control.receive(messages);
+        if let (None, Some(first)) = (&self.peer_hello, ready.first()) {
+            let hello =
+                if let Message::Hello(hello) = first { hello.clone() } else { Box::default() };
+            self.peer_hello = Some(hello);
+        }
+        ready.retain(|it| !matches!(it, Message::Hello(_) | Message::Unknown(_)));
+        Some((sample, ready))
+    }
+
+    /// What the peer has said of itself.
+    pub fn peer_hello(&self) -> Option<&Hello> {
+        self.peer_hello.as_deref()
+    }
+
+    /// The same, for the operator.
+    pub fn remote(&self) -> Remote {
+        let build = self.peer_hello().map(|it| it.build.as_str().into());
+        let features = self.peer_hello().map(|it| it.offered.names()).unwrap_or_default();
+        Remote { build, features, address: None }
     }
 }
 

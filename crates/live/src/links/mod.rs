@@ -354,6 +354,12 @@ impl Links {
         self.on_disconnected(cx, peer);
     }
 
+    /// Closes a link that another dial would not mend soon.
+    pub fn refuse(&mut self, cx: &mut Cx, peer: PeerId) {
+        self.close(cx, peer);
+        self.dials.entry(peer).or_default().retry_at = cx.now + MAX_REDIAL;
+    }
+
     pub fn end_session(&mut self, cx: &mut Cx, peer: PeerId) {
         if let Some(mut session) = self.sessions.remove(&peer) {
             self.linked.retain(|&other| other != peer);

@@ -40,6 +40,7 @@ impl Live {
             }
             Input::Connected { packet_bytes, .. } => {
                 self.serving.on_connected(&mut self.cx, id, packet_bytes);
+                self.serving.send(id, self.hello());
                 let members = &self.peers.members;
                 let live = self.catalog.in_slots(members.live_slots());
                 let live = live.filter(|record| record.may_flow(members)).map(|record| record.id());
@@ -61,6 +62,10 @@ impl Live {
 
     pub(super) fn drop_follower(&mut self, id: FollowerId, offence: Offence) {
         self.cx.counters.offences.add(offence, 1);
+        self.close_follower(id);
+    }
+
+    pub(super) fn close_follower(&mut self, id: FollowerId) {
         self.cx.output(Output::Close(id.connection()));
         self.on_follower_gone(id);
     }

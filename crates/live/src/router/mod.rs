@@ -17,6 +17,7 @@
 //! | [`subjects`] | which blocks a control packet is about |
 //! | [`verdicts`] | the codec's results |
 //! | [`signals`] | what one part tells another |
+//! | [`greetings`] | the features of each link, and what only a later release knows |
 //! | [`timers`] | the timers, and the choice of the next packet |
 //! | [`report`] | questions, which change nothing |
 
@@ -90,6 +91,8 @@ pub struct Live {
     /// The validator whose message custody or signing was last given, and when. It pays for the answers.
     last_asker: Option<(PeerId, Time)>,
     timers: timers::Timers,
+    /// When the log may next say that a link lacks a required feature.
+    warn_of_features_at: Time,
     /// The rest of the last run that was chosen. It is numbered and paid for, and leaves before any other packet.
     unsent: VecDeque<(PeerId, Packet)>,
 }
@@ -115,9 +118,12 @@ mod commands;
 mod deputies;
 mod displacing;
 mod followers;
+mod greetings;
 mod headers;
 mod packets;
 mod publishing;
+#[cfg(feature = "rehearsal")]
+mod rehearsal;
 mod report;
 mod requests;
 mod roots;
@@ -181,6 +187,7 @@ impl Live {
             waiting_dials: BTreeMap::new(),
             has_started_alone: false,
             last_asker: None,
+            warn_of_features_at: now,
             timers: timers::Timers::new(now),
             unsent: VecDeque::new(),
             peers,
@@ -198,6 +205,11 @@ impl Live {
     /// Takes something that has happened in the transport, the codec or a proposer's client.
     pub fn handle(&mut self, now: Time, input: Input) {
         self.cx.now = now;
+        if let Input::Packet(_, packet) = &input {
+            self.count_unknown(packet);
+            #[cfg(feature = "rehearsal")]
+            self.count_rehearsals(packet);
+        }
         match input.connection().map(|peer| (peer, FollowerId::of(peer))) {
             Some((_, Some(id))) => self.on_follower_input(id, input),
             Some((peer, None)) if self.is_follower() => self.on_upstream_input(peer, input),
@@ -266,12 +278,13 @@ impl Live {
     fn on_connected(&mut self, peer: PeerId, packet_bytes: usize) {
         self.peers.links.end_session(&mut self.cx, peer);
         self.route();
-        let cx = &mut self.cx;
+        let (hello, cx) = (self.hello(), &mut self.cx);
         if self.peers.scores.is_banned(cx.now, peer) || !self.peers.members.admits(peer) {
             cx.count_drop(Dropped::BannedPeer);
             return self.peers.links.close(cx, peer);
         }
         self.peers.links.on_connected(cx.now, peer, packet_bytes);
+        self.peers.links.send(cx, peer, hello);
         let is_active = |epoch| self.peers.members.is_active(epoch);
         self.overlays.report_to(cx, peer, is_active, &self.peers.for_overlay());
         self.transfers.on_link_up(cx, peer, env!(self));

@@ -17,7 +17,7 @@ impl Live {
     pub(super) fn on_packet(&mut self, peer: PeerId, packet: Packet) {
         let now = self.cx.now;
         let wire_bytes = packet.wire_bytes();
-        let Packet { stamp, ack, messages, piece, padding } = packet;
+        let Packet { stamp, ack, messages, piece, padding, sections: _ } = packet;
         self.peers.capacity.on_arrival(now, wire_bytes);
         if piece.is_none() {
             let purpose = if padding > 0 { Purpose::Train } else { Purpose::Control };
@@ -29,8 +29,9 @@ impl Live {
             self.peers.capacity.on_delivered(peer, sample);
         }
         let Some(stamp) = stamp else {
-            if let [(_, report @ Message::Holding(block, chunks))] = &messages[..]
+            if let [(_, report)] = &messages[..]
                 && self.peers.links.admit_report(&mut self.cx, peer, report)
+                && let Message::Holding(block, chunks) = report
             {
                 self.transfers.on_holding(&mut self.cx, peer, *block, chunks, env!(self));
             }
@@ -158,7 +159,10 @@ impl Live {
         let cx = &mut self.cx;
         let peers = &self.peers;
         match message {
-            Message::Certify(_) => {}
+            // The link keeps the last two to itself.
+            Message::Certify(_) | Message::Hello(_) | Message::Unknown(_) => {}
+            #[cfg(feature = "rehearsal")]
+            Message::Rehearsal(_) => {}
             Message::Deputy(message) => self.on_deputy_message(peer, *message),
             Message::Keep(keep) => {
                 if keep {

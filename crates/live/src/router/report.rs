@@ -66,6 +66,9 @@ impl Live {
         let heard_at = |&peer| Some((peer, links.get(peer)?.heard_at()));
         let mut heard = Vec::from_iter(links.linked().iter().filter_map(heard_at));
         heard.sort_unstable();
+        let features = self.all_links().map(|(peer, link)| (peer, self.features_of(link)));
+        let mut features = Vec::from_iter(features.filter(|(_, it)| !it.is_empty()));
+        features.sort_unstable_by_key(|&(peer, _)| peer);
 
         let is_busy = self.transfers.is_flowing(self.cx.now) || capacity.is_downlink_full();
         let share = if is_busy { BUSY_DIALLING_SHARE } else { DIALLING_SHARE };
@@ -79,6 +82,7 @@ impl Live {
             is_capped: self.egress.is_capped(),
             arriving: self.transfers.arriving().chain(self.follower.arriving()).collect(),
             heard,
+            features,
         }
     }
 
@@ -242,6 +246,7 @@ impl Live {
                 lane: epoch.lanes().lane_of(peer),
                 rtt_ms: links.rtt(peer).unwrap_or_default().as_secs_f64() * 1e3,
                 silent: !links.is_live(peer),
+                remote: links.get(peer)?.remote(),
             })
         };
         let next = members.epochs().iter().find(|next| next.first_slot() > epoch.first_slot());

@@ -16,6 +16,7 @@ mod epochs;
 mod explaining;
 mod fetching;
 mod following;
+mod greetings;
 mod hostile;
 mod lone;
 mod network;
@@ -268,7 +269,10 @@ impl Lone {
         self.messages += messages.len() as u16;
         self.swarm.handle(
             START,
-            Input::Packet(PROPOSER, Packet { stamp, ack: None, messages, piece, padding: 0 }),
+            Input::Packet(
+                PROPOSER,
+                Packet { stamp, ack: None, messages, piece, ..Packet::default() },
+            ),
         );
         self.swarm.check_invariants();
     }

@@ -169,6 +169,9 @@ impl Live {
         self.cx.shrink();
         self.prune_catalog();
         self.close_unadmitted();
+        self.close_incompatible();
+        #[cfg(feature = "rehearsal")]
+        self.rehearse();
         self.route();
         self.review_restart();
         self.send_waiting_dials();

@@ -23,12 +23,19 @@ impl Live {
         match input {
             Input::Packet(_, packet) => return self.on_upstream_packet(from, packet),
             Input::Connected { packet_bytes, .. } => {
-                upstream.on_connected(&mut self.cx, packet_bytes)
+                upstream.on_connected(&mut self.cx, packet_bytes);
+                let hello = self.hello();
+                self.follower.upstreams[from.index()].send(hello);
             }
             Input::Malformed(_) => upstream.ban(&mut self.cx, Offence::Malformed),
             _ => upstream.on_disconnected(&mut self.cx),
         }
         self.follower.forget_unasked(&mut self.cx);
+    }
+
+    pub(super) fn close_upstream(&mut self, peer: PeerId) {
+        self.cx.output(crate::Output::Close(peer));
+        self.on_upstream_input(peer, Input::Disconnected(peer));
     }
 
     fn on_upstream_packet(&mut self, from: PeerId, mut packet: Packet) {

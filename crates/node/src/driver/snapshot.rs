@@ -19,8 +19,17 @@ impl Status {
         let (connections, narrow_paths) = driver.transport.connections();
         let fault = store.health().err().map(|fault| fault.to_string());
         let fault = fault.or_else(|| driver.fault_of_sets());
+        let mut status = SwarmStatus { ready: readiness.is_ok(), ..swarm.status() };
+        let epochs = swarm.live().members().epochs();
+        for peer in &mut status.peers {
+            let id = epochs.iter().find_map(|epoch| epoch.find(&peer.key));
+            peer.remote.address = id.and_then(|id| driver.transport.address_of(id));
+        }
+        for (nth, upstream) in (0..).zip(&mut status.upstreams) {
+            upstream.remote.address = driver.transport.address_of(swell_protocol::PeerId(nth));
+        }
         Self {
-            swarm: SwarmStatus { ready: readiness.is_ok(), ..swarm.status() },
+            swarm: status,
             not_ready: readiness.err().map(Cause::from),
             next_turn,
             next_turn_in_ms: until_turn.map(|span| span.as_millis() as u64),

@@ -9,10 +9,12 @@
 //! | `84 id:u16 zeros..` | MTU probe `id` |
 //! | `85` | confirmation: a [sealed datagram](super::bypass) that asked for one has arrived |
 //! | `f0` to `f2` | a [`TwinFrame`] |
+//!
+//! A frame with any other first byte is a later release's, and is skipped. So are bytes after a frame's last field.
 
 use bytes::Bytes;
-use swell_protocol::wire::Malformed;
 use swell_protocol::wire::signing::TwinFrame;
+use swell_protocol::wire::{Field, Malformed};
 
 const FRAGMENT: u8 = 0x80;
 const QUERY: u8 = 0x81;
@@ -63,6 +65,8 @@ pub enum Frame {
     Confirmation,
     /// About two processes that have one key.
     Twin(Box<TwinFrame>),
+    /// One that only a later release knows.
+    Unknown(Bytes),
 }
 
 impl Frame {
@@ -77,22 +81,23 @@ impl Frame {
         }
         match *frame {
             [first, ..] if first < FRAGMENT => Ok(Self::Packet(frame)),
-            [CONFIRMATION] => Ok(Self::Confirmation),
+            [CONFIRMATION, ..] => Ok(Self::Confirmation),
             [PROBE, a, b, ..] => {
                 Ok(Self::Probe { id: u16::from_be_bytes([a, b]), frame_bytes: frame.len() })
             }
-            [QUERY, a, b] => Ok(Self::Query { id: u16::from_be_bytes([a, b]) }),
-            [kind @ (LOST | ARRIVED), a, b] => {
+            [QUERY, a, b, ..] => Ok(Self::Query { id: u16::from_be_bytes([a, b]) }),
+            [kind @ (LOST | ARRIVED), a, b, ..] => {
                 Ok(Self::Reply { id: u16::from_be_bytes([a, b]), arrived: kind == ARRIVED })
             }
-            _ => Ok(Self::Twin(TwinFrame::decode(&frame)?.into())),
+            [FRAGMENT..=CONFIRMATION, ..] => Err(Malformed),
+            _ => Ok(Field::read_or_skip(frame.clone())?.map_or(Self::Unknown(frame), Self::Twin)),
         }
     }
 
     pub fn encode(self) -> Bytes {
         let header = |kind, id: u16| [&[kind][..], &id.to_be_bytes()].concat();
         match self {
-            Self::Packet(packet) => packet,
+            Self::Packet(bytes) | Self::Unknown(bytes) => bytes,
             Self::Fragment(Fragment { id, index, count, bytes }) => {
                 [&Fragment::header(id, index, count)[..], &bytes].concat().into()
             }

@@ -245,6 +245,12 @@ impl Transport {
         (paths.clone().count(), paths.filter(|&is_narrow| is_narrow).count())
     }
 
+    /// Where the packets of a peer's connection come from.
+    pub fn address_of(&self, peer: PeerId) -> Option<SocketAddr> {
+        let session = self.sessions[self.by_peer.get(&peer)?.0].as_ref()?;
+        (!matches!(session.stage, Stage::Dialling(..))).then(|| session.remote())
+    }
+
     /// When [`flush`](Self::flush) must be called at the latest.
     pub fn deadline(&self) -> Time {
         let deadline = self.deadline.min(self.twins.deadline());

@@ -67,7 +67,12 @@ impl Transport {
         let handle = opener.handle;
         self.decrypt(now, handle);
         match self.sessions[handle.0].as_mut().filter(|session| session.has_opener(opener)) {
-            Some(session) => session.on_opened(now, &mut self.wire, &mut self.inputs, opened),
+            Some(session) => {
+                session.on_opened(now, &mut self.wire, &mut self.inputs, opened);
+                if session.is_overdrawn {
+                    self.cut_off(now, handle);
+                }
+            }
             None => self.wire.counters().dropped.stray += 1,
         }
     }

@@ -79,6 +79,9 @@ pub struct TransportDrops {
     /// Connections that were closed because their key had sent too many frames or dialled too often.
     #[serde(default)]
     pub cut_off: u64,
+    /// Frames of a kind that only a later release knows.
+    #[serde(default)]
+    pub unknown_frame: u64,
 }
 
 /// One thread's way to the socket. Each has buffers of its own, and all share the counts.

@@ -197,6 +197,7 @@ fn examine(findings: &mut Findings, config: &ConfigFile) {
         findings.warn("config", format!("`{setting}` no longer has any effect"), "remove it");
     }
     status.iter().for_each(|status| peers::check_rosters(findings, status));
+    status.iter().for_each(|status| peers::check_features(findings, status));
     match running {
         Ok(_) => check_node(findings, config, status),
         Err(secret) => {

@@ -145,6 +145,17 @@ pub fn check(
     }
 }
 
+/// Whether links have been closed for a feature that one end requires.
+pub fn check_features(findings: &mut Findings, status: &Status) {
+    if let Some(count) = status.counters.dropped.get("missing_feature").filter(|&&count| count > 0)
+    {
+        let found = format!(
+            "{count} links were closed, since one end requires a feature that the other lacks"
+        );
+        findings.warn("features", found, "the log names the builds; upgrade the older node");
+    }
+}
+
 /// What the running node's peers say of their own rosters. Only an outvoted node is known to be wrong.
 pub fn check_rosters(findings: &mut Findings, status: &Status) {
     const FETCH: &str = "fetch the network's roster and send SIGHUP (systemctl reload swell), or \

@@ -60,9 +60,17 @@ pub struct Links {
     pub arriving: Vec<Root>,
     /// When the last packet came on each link to a validator, in the order of peers.
     pub heard: Vec<(PeerId, Time)>,
+    /// The links that have any features, in the order of peers.
+    pub features: Vec<(PeerId, crate::wire::Features)>,
 }
 
 impl Links {
+    /// True if both ends of the link to this peer have offered the feature.
+    pub fn has_feature(&self, peer: PeerId, feature: crate::wire::Feature) -> bool {
+        let found = self.features.binary_search_by_key(&peer, |it| it.0);
+        found.is_ok_and(|at| self.features[at].1.has(feature))
+    }
+
     /// When the last packet came from a linked validator.
     pub fn heard_at(&self, peer: PeerId) -> Option<Time> {
         self.heard.binary_search_by_key(&peer, |it| it.0).ok().map(|at| self.heard[at].1)

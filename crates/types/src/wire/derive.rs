@@ -1,4 +1,6 @@
 //! Encodings that follow from a type's fields: each field in order, after a tag for an enum.
+//!
+//! An enum knows its own tags. So a new variant of any enum with which a message begins is skipped by earlier releases.
 
 use bytes::Bytes;
 
@@ -56,6 +58,15 @@ macro_rules! wire_enum {
                     })?),)*
                     _ => Err($crate::wire::Malformed),
                 }
+            }
+
+            fn is_known(bytes: &[u8]) -> bool {
+                let Some((tag, rest)) = bytes.split_first() else { return true };
+                let fields: &[fn(&[u8]) -> bool] = match tag {
+                    $($tag => &[$($(<$type as $crate::wire::Field>::is_known),*)?],)*
+                    _ => return false,
+                };
+                fields.first().is_none_or(|is_known| is_known(rest))
             }
         }
     };

@@ -4,16 +4,18 @@ use std::sync::Arc;
 
 use bytes::{BufMut, Bytes};
 
-use super::Stripe;
 use super::primitives::{Count, Field, Into, Sink, get, take};
 use super::run::ChunkHeader;
 use super::{Ack, Hop, Load, MAX_PACKET_BYTES, Malformed, Message, Packet, Piece, PieceId, Stamp};
+use super::{Certify, Control, Deputy, Stripe};
 
 // The first byte says what follows. Bits 4 and 5 give a piece's hop, or are zero if there is none.
 const STAMPED: u8 = 1;
 const URGENT: u8 = 1 << 1;
 const ACK: u8 = 1 << 2;
+/// Messages or sections follow, after one byte that has the count of each.
 const MESSAGES: u8 = 1 << 3;
+const SECTIONS_SHIFT: u8 = 5;
 const HOP_SHIFT: u8 = 4;
 const PROOF: u8 = 1 << 6;
 /// In a packet without a piece, the same bit says that the rest is padding.
@@ -25,6 +27,9 @@ static ZEROS: [u8; MAX_PACKET_BYTES] = [0; MAX_PACKET_BYTES];
 impl Packet {
     /// No packet carries more messages, which bounds the work that one can cause.
     pub const MAX_MESSAGES: usize = 16;
+
+    /// The most sections that the packet's count has room for.
+    pub const MAX_SECTIONS: usize = (u8::MAX >> SECTIONS_SHIFT) as usize;
 
     /// Appends the packet's bytes to `buffer`.
     pub fn encode(&self, buffer: &mut impl BufMut) {
@@ -41,10 +46,11 @@ impl Packet {
     fn write(&self, sink: &mut impl Sink) {
         let flag = |present: bool, bit: u8| if present { bit } else { 0 };
         let piece = self.piece.as_ref();
+        let counts = self.messages.len() as u8 | (self.sections.len() as u8) << SECTIONS_SHIFT;
         let flags = flag(self.stamp.is_some(), STAMPED)
             | flag(self.stamp.is_some_and(|stamp| stamp.urgent), URGENT)
             | flag(self.ack.is_some(), ACK)
-            | flag(!self.messages.is_empty(), MESSAGES)
+            | flag(counts > 0, MESSAGES)
             | piece.map_or(0, |piece| (piece.hop as u8 + 1) << HOP_SHIFT)
             | flag(piece.is_some_and(|piece| matches!(piece.id, PieceId::Proof(_))), PROOF)
             | flag(piece.is_none() && self.padding > 0, PADDED);
@@ -55,11 +61,12 @@ impl Packet {
         if let Some(ack) = &self.ack {
             sink.put(ack);
         }
-        if !self.messages.is_empty() {
-            sink.put(&(self.messages.len() as u8));
+        if counts > 0 {
+            sink.put(&counts);
             for (number, message) in &self.messages {
-                sink.put(number).put(message);
+                sink.put(number).put_sized(message);
             }
+            self.sections.iter().for_each(|section| section.write(sink));
         }
         if let Some(Piece { alias, id: PieceId::Proof(at) | PieceId::Chunk(at), bytes, .. }) = piece
         {
@@ -69,7 +76,7 @@ impl Packet {
         }
     }
 
-    /// True if a datagram says that it has messages. Without any, a packet takes no more memory than its bytes.
+    /// True if a datagram says that it has messages or sections. Without any, a packet takes no more memory than its bytes.
     pub fn has_messages(datagram: &[u8]) -> bool {
         datagram.first().is_some_and(|flags| flags & MESSAGES != 0)
     }
@@ -111,15 +118,21 @@ impl Packet {
             packet.ack = Some(get(input)?);
         }
         if has(MESSAGES) {
-            let count = usize::from(get::<u8>(input)?);
-            if !(1..=Self::MAX_MESSAGES).contains(&count) {
+            let counts: u8 = get(input)?;
+            let messages = usize::from(counts % (1 << SECTIONS_SHIFT));
+            if counts == 0 || messages > Self::MAX_MESSAGES {
                 return Err(Malformed);
             }
-            for _ in 0..count {
-                packet.messages.push((get(input)?, get(input)?));
+            for _ in 0..messages {
+                let (number, mut body): (u16, Bytes) = get(input)?;
+                // What is left of the body are fields that a later release has added.
+                packet.messages.push((number, get(&mut body)?));
             }
+            let sections = (0..counts >> SECTIONS_SHIFT).map(|_| get(input));
+            packet.sections = sections.collect::<Result<_, _>>()?;
         }
-        let may_lack_stamp = matches!(packet.messages[..], [] | [(0, Message::Holding(..))]);
+        let may_lack_stamp =
+            matches!(packet.messages[..], [] | [(0, Message::Holding(..) | Message::Unknown(_))]);
         if !has(STAMPED) && !may_lack_stamp {
             return Err(Malformed);
         }
@@ -163,12 +176,13 @@ impl Field for Ack {
 }
 
 impl Message {
-    /// The bytes that it adds to a packet, with its number.
+    /// The bytes that it adds to a packet, with its number and its length.
     pub fn encoded_len(&self) -> usize {
-        Count(2).put(self).0
+        Count(2).put_sized(self).0
     }
 }
 
+/// A tag and then fields. A message has its input to itself, since one of an unknown kind takes all of that.
 impl Field for Message {
     fn write(&self, sink: &mut impl Sink) {
         match self {
@@ -225,11 +239,20 @@ impl Field for Message {
             Self::Certify(message) => sink.put(&40u8).put(message),
             Self::Deputy(message) => sink.put(&41u8).put(message),
             Self::Control(control) => sink.put(&32u8).put(control),
+            Self::Hello(hello) => sink.put(&33u8).put(hello),
+            Self::Unknown(body) => return sink.raw(body),
+            #[cfg(feature = "rehearsal")]
+            Self::Rehearsal(is_agreed) => sink.put(&0xEEu8).put(is_agreed),
         };
+        #[cfg(feature = "rehearsal")]
+        if let Self::Load(_) = self {
+            sink.put(&u64::MAX);
+        }
     }
 
     fn read(input: &mut Bytes) -> Result<Self, Malformed> {
-        Ok(match get::<u8>(input)? {
+        let tag = get::<u8>(input)?;
+        Ok(match tag {
             0 => Self::Keep(get(input)?),
             1 => Self::Load(Load {
                 epoch: get(input)?,
@@ -271,10 +294,13 @@ impl Field for Message {
             25 => Self::AnnounceRoot(get(input)?, get(input)?),
             26 => Self::Relaying(get(input)?),
             28 => Self::WantSlices(get(input)?, get(input)?, get(input)?),
-            40 => Self::Certify(get(input)?),
-            41 => Self::Deputy(get(input)?),
-            32 => Self::Control(get(input)?),
-            _ => return Err(Malformed),
+            40 if Certify::is_known(input) => Self::Certify(get(input)?),
+            41 if Deputy::is_known(input) => Self::Deputy(get(input)?),
+            32 if Control::is_known(input) => Self::Control(get(input)?),
+            33 => Self::Hello(get(input)?),
+            #[cfg(feature = "rehearsal")]
+            0xEE => Self::Rehearsal(get(input)?),
+            _ => Self::Unknown([&[tag], &std::mem::take(input)[..]].concat().into()),
         })
     }
 }

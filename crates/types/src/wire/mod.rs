@@ -3,6 +3,9 @@
 //! A packet is one unreliable, authenticated datagram. It carries any of: a stamp that asks for an
 //! acknowledgement, an acknowledgement, control messages, and one piece of a block. A chunk costs
 //! nine bytes of framing, so that 1,408 bytes of it fit one packet even over IPv6.
+//!
+//! The wire can grow without a new version. Each message and section carries its length, so a receiver skips the kinds
+//! and the last fields that it does not know. A change that both ends must have is a [`Feature`].
 
 mod certify;
 mod control;
@@ -10,6 +13,7 @@ mod deputy;
 mod derive;
 mod format;
 pub mod grants;
+mod hello;
 pub mod lookup;
 mod primitives;
 pub mod repair;
@@ -34,6 +38,7 @@ pub use control::Control;
 pub use deputy::Deputy;
 pub use derive::List;
 pub(crate) use derive::{wire_enum, wire_struct};
+pub use hello::{BuildName, Feature, Features, Hello};
 pub use primitives::{Field, Malformed, Sink};
 pub use run::{OpenRun, Run, RunDecoder};
 pub use spare::Spare;
@@ -50,6 +55,10 @@ pub const MAX_PACKET_BYTES: usize = 16 * 1024;
 /// What Ethernet (14), IPv4 (20), UDP (8) and QUIC (24 or so) add to a packet.
 pub const FRAMING_BYTES: usize = 66;
 
+/// An unknown message costs more for each so many bytes. One that fits a datagram has the least price, which is never
+/// more than the release that sends it has allowed for.
+const UNKNOWN_BYTES_PER_UNIT: usize = 1500;
+
 /// The unit of time on the wire.
 pub const TICK: Duration = Duration::from_nanos(1 << 18);
 
@@ -62,16 +71,28 @@ pub fn ticks(now: Time) -> u16 {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Packet {
     /// Present on every packet that must be acknowledged, so on all with a piece. Without it the only
-    /// message can be a monitor's *report*: one `Holding`, numbered 0, which is never sent again.
+    /// message can be a monitor's *report*: one `Holding` or unknown message, numbered 0, which is never sent again.
     pub stamp: Option<Stamp>,
     /// News of the packets that came the other way.
     pub ack: Option<Box<Ack>>,
     /// Control messages, each with its place in the link's order.
     pub messages: Vec<(u16, Message)>,
+    /// What a later release says about this very packet.
+    pub sections: Box<[Section]>,
     /// A chunk or a proof.
     pub piece: Option<Piece>,
     /// Bytes that mean nothing, and measure a link. A packet with a piece has none.
     pub padding: u16,
+}
+
+wire_struct! {
+    /// A part of a packet that is neither ordered nor sent again. This release defines no kind, and skips them all.
+    pub struct Section {
+        /// What the bytes mean.
+        pub kind: u8,
+        /// They go after their length.
+        pub bytes: Bytes,
+    }
 }
 
 /// A packet's number and time of sending.
@@ -254,6 +275,14 @@ pub enum Message {
     Deputy(Box<Deputy>),
     /// A message for custody or signing. The live path delivers it unread.
     Control(Box<Control>),
+    /// The first message on every link.
+    Hello(Box<Hello>),
+    /// The tags and fields of a message that only a later release knows. It is acknowledged, and has its place in the
+    /// link's order, but no effect.
+    Unknown(Box<[u8]>),
+    /// Whether the sender sees [`Feature::REHEARSAL`] on this link.
+    #[cfg(feature = "rehearsal")]
+    Rehearsal(bool),
 }
 
 impl Message {
@@ -297,6 +326,7 @@ impl Message {
             // The next piece makes the receiver announce the block again.
             Self::Refuse(_) | Self::Subscribe { .. } => 4,
             Self::Deputy(_) => 4,
+            Self::Unknown(body) => 1 + body.len() / UNKNOWN_BYTES_PER_UNIT,
             Self::WantSlices(..) => Self::MAX_SLICES,
             Self::Query(_) | Self::Watch(_) | Self::WatchRoot(_) => 2,
             Self::Whom(_) | Self::Reached(_) => 2,

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::{Buf, BufMut, Bytes};
 use swell_codec::{Commitment, Root};
 
-use crate::{BlobHeader, BlockId, Content, Header, IndexSet, PublicKey, Signature, Slot};
+use crate::{BlobHeader, BlockId, Content, Header, IndexSet, PublicKey, Signature};
 
 /// Bytes that are not a packet, or not a header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -25,6 +25,14 @@ pub trait Sink {
         value.write(self);
         self
     }
+
+    /// Appends the length of a value's encoding, and then that encoding.
+    fn put_sized<T: Field>(&mut self, value: &T) -> &mut Self
+    where
+        Self: Sized,
+    {
+        self.put(&(Count(0).put(value).0 as u32)).put(value)
+    }
 }
 
 pub struct Into<'a, B>(pub &'a mut B);
@@ -41,6 +49,12 @@ impl Sink for Count {
     fn raw(&mut self, bytes: &[u8]) {
         self.0 += bytes.len();
     }
+
+    fn put_sized<T: Field>(&mut self, value: &T) -> &mut Self {
+        let len = Self(0).put(value).0;
+        self.0 += len;
+        self.put(&(len as u32))
+    }
 }
 
 /// A value with one encoding.
@@ -49,6 +63,17 @@ pub trait Field: Sized {
     fn write(&self, sink: &mut impl Sink);
     /// Takes one value from the front of `input`.
     fn read(input: &mut Bytes) -> Result<Self, Malformed>;
+
+    /// False if the bytes begin with a tag that this build does not know, be it the value's own or its first field's.
+    fn is_known(_bytes: &[u8]) -> bool {
+        true
+    }
+
+    /// Reads a value that has all of `bytes` to itself, and that a later release may have written. It gives `None` for
+    /// a kind that this build does not [know](Self::is_known), and ignores what follows the fields that it does.
+    fn read_or_skip(mut bytes: Bytes) -> Result<Option<Self>, Malformed> {
+        Self::is_known(&bytes).then(|| get(&mut bytes)).transpose()
+    }
 
     /// The value's bytes.
     fn encoded(&self) -> Vec<u8> {
@@ -167,6 +192,10 @@ impl<T: Field> Field for Box<T> {
 
     fn read(input: &mut Bytes) -> Result<Self, Malformed> {
         get(input).map(Self::new)
+    }
+
+    fn is_known(bytes: &[u8]) -> bool {
+        T::is_known(bytes)
     }
 }
 

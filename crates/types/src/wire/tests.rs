@@ -45,8 +45,7 @@ fn a_messages_stated_cost_covers_a_packet_of_its_own_with_a_usual_acknowledgemen
         stamp: Some(Stamp { number: 0, ticks: 0, urgent: true }),
         ack: Some(Box::default()),
         messages: vec![(0, message.clone())],
-        piece: None,
-        padding: 0,
+        ..Packet::default()
     };
     assert_eq!(packet.wire_bytes(), packet.encoded_len() + FRAMING_BYTES);
     assert!(message.wire_bytes() - packet.wire_bytes() < Ack::MAX_EARLIER_BYTES);

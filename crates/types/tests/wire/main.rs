@@ -17,6 +17,7 @@ use swell_types::wire::{
     self, Ack, Hop, List, Load, MAX_PACKET_BYTES, Malformed, Message, Packet, Piece, PieceId,
     Reach, SignedReceipt, Stamp,
 };
+use swell_types::wire::{BuildName, Features, Hello, Section};
 use swell_types::{
     BlobHeader, BlockId, ChainId, Content, Epoch, Header, IndexSet, PublicKey, Receipt, Roster,
     Schedule, SecretKey, Signature, Slice, StakeWeighted, Validator,
@@ -29,21 +30,24 @@ const MALFORMED: &[(&str, &str)] = &[
     ("empty", ""),
     ("reserved bit", "80"),
     ("urgent without a stamp", "02"),
-    ("messages without a stamp", "08 01 0000 0c"),
-    ("message without a stamp that is no report", "08 01 0000 00 01"),
+    ("messages without a stamp", "08 01 0000 01 0c"),
+    ("message without a stamp that is no report", "08 01 0000 02 00 01"),
     ("piece without a stamp", "10 0000 0000 ff"),
     ("padding of no bytes", "41 0000 0000"),
     ("padding that is not zero", "41 0000 0000 01"),
     ("short stamp", "01 0000 00"),
     ("bytes left over", "01 0000 0000 00"),
     ("no messages", "09 0000 0000 00"),
-    ("unknown message", "09 0000 0000 01 0000 7f"),
-    ("unknown control message", "09 0000 0000 01 0000 20 03"),
-    ("seven receipts", "09 0000 0000 01 0000 0d 00 ROOT 07"),
-    ("boolean of 2", "09 0000 0000 01 0000 00 02"),
-    ("number above 64 bits", "09 0000 0000 01 0000 04 ffffffffffffffffff02"),
-    ("run past 65536", "09 0000 0000 01 0000 0a 00 ROOT 02 ffff03 02"),
-    ("more runs than bytes", "09 0000 0000 01 0000 0a 00 ROOT feffffff0f 00 01"),
+    ("message without a tag", "09 0000 0000 01 0000 00"),
+    ("control message without a family", "09 0000 0000 01 0000 01 20"),
+    ("message longer than its packet", "09 0000 0000 01 0000 02 7f"),
+    ("field past its message's length", "09 0000 0000 01 0000 01 00 01"),
+    ("section longer than its packet", "09 0000 0000 20 07 02 00"),
+    ("seven receipts", "09 0000 0000 01 0000 23 0d 00 ROOT 07"),
+    ("boolean of 2", "09 0000 0000 01 0000 02 00 02"),
+    ("number above 64 bits", "09 0000 0000 01 0000 0b 04 ffffffffffffffffff02"),
+    ("run past 65536", "09 0000 0000 01 0000 27 0a 00 ROOT 02 ffff03 02"),
+    ("more runs than bytes", "09 0000 0000 01 0000 29 0a 00 ROOT feffffff0f 00 01"),
 ];
 
 fn plain_hex(spaced: &str) -> String {
@@ -189,6 +193,24 @@ fn example_packets(header: Header, receipt: &Receipt) -> Vec<(&'static str, Pack
         ("Refuse", saying(Message::Refuse(block))),
         ("WantTrain", saying(Message::WantTrain { kb_per_s: 400, wait_ms: 30, span_ms: 100 })),
         ("LimitTrains", saying(Message::LimitTrains(400))),
+        (
+            "Hello",
+            saying(Message::Hello(Box::new(Hello {
+                offered: Features { bits: 0b101 },
+                required: Features { bits: 0b100 },
+                build: BuildName::new("0.1.0"),
+            }))),
+        ),
+        ("unknown message", saying(Message::Unknown([0x7f, 1, 2].into()))),
+        ("unknown family of control", saying(Message::Unknown([0x20, 0x7f, 1].into()))),
+        ("unknown lookup", saying(Message::Unknown([0x20, 0, 0x7f, 1].into()))),
+        (
+            "section beside a chunk",
+            Packet {
+                sections: [Section { kind: 7, bytes: Bytes::from_static(b"later") }].into(),
+                ..carrying(PieceId::Chunk(1), Hop::Relay)
+            },
+        ),
         ("Window", saying(Message::Window(64))),
         (
             "report",
@@ -285,6 +307,59 @@ fn malformed_datagrams_are_refused() {
     ] {
         assert_eq!(Packet::decode(encode(&oversized).into()), Err(Malformed));
     }
+}
+
+#[test]
+fn a_chunk_has_nine_bytes_of_framing() {
+    let (stamp, bytes) = (Some(Stamp { number: 0, ticks: 0, urgent: false }), vec![0; 1408].into());
+    let piece =
+        Some(Piece { alias: 0, id: PieceId::Chunk(0), hop: Hop::Seed, bytes, hashed: None });
+    assert_eq!(encode(&Packet { stamp, piece, ..Packet::default() }).len(), 1408 + 9);
+}
+
+/// The messages of a packet that has this one, and then a `Keep`.
+fn read_before_a_keep(body: &[u8]) -> Result<Vec<Message>, Malformed> {
+    let stamp = Some(Stamp { number: 0, ticks: 0, urgent: false });
+    let messages = vec![(0, Message::Unknown(body.into())), (1, Message::Keep(true))];
+    let packet = Packet::decode(encode(&Packet { stamp, messages, ..Packet::default() }).into())?;
+    Ok(packet.messages.into_iter().map(|(_, message)| message).collect())
+}
+
+#[test]
+fn an_unknown_kind_is_skipped_at_every_level_and_a_broken_known_one_is_not() {
+    let families: [&[u8]; 7] = [&[], &[32], &[32, 0], &[32, 1], &[32, 2], &[40], &[41]];
+    for family in families {
+        let body = [family, &[0xEF, 1, 2, 3]].concat();
+        let expected = vec![Message::Unknown(body.clone().into()), Message::Keep(true)];
+        assert_eq!(read_before_a_keep(&body), Ok(expected));
+        assert_eq!(read_before_a_keep(family), Err(Malformed));
+    }
+}
+
+#[test]
+fn every_message_can_grow_a_last_field() {
+    let (chain, encoded) = (ChainId::named("tidewater"), swell_codec::encode("a".into()).unwrap());
+    let header = Header::sign(&chain, &key(1), 300, encoded.commitment());
+    let receipt = Receipt::sign(&chain, &key(2), header.id(), (0..2).collect());
+    for (name, packet) in example_packets(header, &receipt) {
+        for (_, message) in
+            packet.messages.into_iter().filter(|it| !matches!(it.1, Message::Unknown(_)))
+        {
+            let grown = [wire::Field::encoded(&message), vec![0xff; 200]].concat();
+            assert_eq!(
+                read_before_a_keep(&grown),
+                Ok(vec![message, Message::Keep(true)]),
+                "{name}"
+            );
+        }
+    }
+}
+
+#[test]
+fn the_last_slot_is_not_taken_for_none() {
+    let block =
+        BlockId { slot: u64::MAX, proposer: key(1).public(), root: Root::from_bytes([7; 32]) };
+    assert_eq!(wire::Field::decoded(&wire::Field::encoded(&block)), Ok(block));
 }
 
 #[test]
@@ -405,7 +480,11 @@ fn packet() -> impl Strategy<Value = Packet> {
         |(stamp, ack, messages, piece)| match stamp {
             Some(Stamp { ticks, .. }) => {
                 let padding = if piece.is_none() { ticks % 4 } else { 0 };
-                Packet { stamp, ack, messages, piece, padding }
+                let section =
+                    |kind| Section { kind, bytes: vec![kind; 40 * usize::from(kind)].into() };
+                let sections =
+                    (0..(ticks >> 8) as u8 % 16).skip(8).map(|nth| section(nth - 8)).collect();
+                Packet { stamp, ack, messages, sections, piece, padding }
             }
             None => Packet { ack, ..Packet::default() },
         },

@@ -48,7 +48,7 @@ impl Session {
             // An honest peer gives each packet and fragment a datagram of its own.
             if !std::mem::take(&mut is_first)
                 || is_about_probe
-                || matches!(frame, Ok(Frame::Twin(_) | Frame::Confirmation))
+                || matches!(frame, Ok(Frame::Twin(_) | Frame::Confirmation | Frame::Unknown(_)))
             {
                 self.spend_frames(now.time, 1)?;
             }
@@ -112,6 +112,7 @@ impl Session {
                     wire.counters().dropped.unaffordable += 1;
                 }
             }
+            Frame::Unknown(_) => wire.counters().dropped.unknown_frame += 1,
             Frame::Twin(frame) => self.twin_frames.push_back(*frame),
             Frame::Reply { id, arrived } => self.path.on_reply(id, arrived, wire.access_link()),
         }
@@ -136,7 +137,7 @@ impl Session {
         self.spend_frames(now, unpaid as usize)
     }
 
-    fn spend_frames(&mut self, now: Time, frames: usize) -> Result<(), Overdrawn> {
+    pub(super) fn spend_frames(&mut self, now: Time, frames: usize) -> Result<(), Overdrawn> {
         let paid = self.allowance().is_none_or(|allowance| allowance.spend_frames(now, frames));
         if paid { Ok(()) } else { Err(Overdrawn) }
     }

@@ -81,11 +81,18 @@ impl Session {
                 inputs.push_back(Input::Packet(peer, packet));
             }
             Opened::Frame(bytes) => {
+                let mut is_unknown = false;
                 let packet = Frame::decode(bytes).and_then(|frame| match frame {
                     Frame::Packet(packet) => Ok(Some(packet)),
                     Frame::Fragment(fragment) => join(&mut bypass.fragments, fragment, wire),
+                    Frame::Unknown(_) => {
+                        wire.counters().dropped.unknown_frame += 1;
+                        is_unknown = true;
+                        Ok(None)
+                    }
                     _ => Err(Malformed),
                 });
+                self.is_overdrawn |= is_unknown && self.spend_frames(now.time, 1).is_err();
                 self.deliver(peer, packet, inputs);
             }
             Opened::Question => {
