@@ -5,6 +5,7 @@
 //! said about the run afterwards is computed from that history alone.
 
 pub mod adversary;
+mod asking;
 pub mod chain;
 pub mod check;
 pub mod disk;

@@ -1,24 +1,22 @@
-//! No node says "expired" of a block within its term (P5g).
+//! No get ends with "expired" within its block's term, or without having named its slot (P5g).
+
+use swell_protocol::RETAINED_SLOTS;
 
 use super::Verdict;
-use crate::facts::{Facts, RootFacts};
-use crate::history::Digest;
+use crate::facts::Facts;
 
 pub(super) fn never_early(facts: &Facts) -> Verdict {
     let mut verdict = Verdict::new("P5g", "no block is called expired within its term");
     for (&root, said) in &facts.roots {
+        // Clients name no slot for a supply, and for bytes that are published again they may name the first.
+        let first = facts.publishes.iter().position(|it| it.root == Some(root));
+        let first = first.or(said.origin.map(|origin| origin.block));
+        let named = first.and_then(|block| facts.plan.slot_to_name(&facts.plan.blocks[block]));
         for (&node, dialogue) in &said.dialogues {
             for call in &dialogue.expired {
-                // A node goes by its own clock, and by its peers' clocks.
-                let conditions = facts.lives.iter().flat_map(|life| life.during(0.0, call.end));
-                let ahead_ms = conditions.map(|it| it.clock_ahead_ms).fold(0, i64::max);
-                let expiry_s = expiry_s(facts, root, said, call.start);
-                verdict.case(call.end + ahead_ms as f64 / 1e3 >= expiry_s, || {
-                    format!(
-                        "validator {node} called {} expired at {:.2} s",
-                        facts.name(root),
-                        call.end
-                    )
+                verdict.case(named.is_some_and(|slot| has_expired(facts, slot, call.end)), || {
+                    let (name, t_s) = (facts.name(root), call.end);
+                    format!("validator {node} called {name} expired at {t_s:.2} s")
                 });
             }
         }
@@ -26,16 +24,17 @@ pub(super) fn never_early(facts: &Facts) -> Verdict {
     verdict
 }
 
-/// The end of the term that a get which began at `asked_s` must respect. Publishing the same bytes
-/// again extends the term once they have a certificate, since other nodes may not know of it before.
-fn expiry_s(facts: &Facts, root: Digest, said: &RootFacts, asked_s: f64) -> f64 {
-    let Some(origin) = said.origin else {
-        return said.supplied.as_ref().map_or(f64::INFINITY, |supplied| supplied.expiry_s);
-    };
-    let mut blocks =
-        (0..facts.publishes.len()).filter(|&it| facts.publishes[it].root == Some(root));
-    let first = blocks.next().unwrap_or(origin.block);
-    let certified =
-        blocks.filter(|&it| facts.publishes[it].dispersed_s.is_some_and(|t_s| t_s <= asked_s));
-    certified.map(|block| facts.expiry_s(block)).fold(facts.expiry_s(first), f64::max)
+/// True if a slot's term is over by this time. A node goes by its own clock and by its peers', so any clock counts.
+pub(super) fn has_expired(facts: &Facts, slot: u64, t_s: f64) -> bool {
+    let node = &facts.plan.node;
+    let rounds = node.rounds_per_height.map_or(1, |rounds| rounds.get());
+    let end = (slot / rounds + node.retained_slots.unwrap_or(RETAINED_SLOTS)) * rounds;
+    let left_s = facts.plan.slot_start(end).as_secs_f64() - t_s;
+    let is_past = |ahead_ms: i64| ahead_ms as f64 / 1e3 >= left_s;
+    is_past(0)
+        || facts
+            .lives
+            .iter()
+            .flat_map(|life| life.during(0.0, t_s))
+            .any(|it| is_past(it.clock_ahead_ms))
 }

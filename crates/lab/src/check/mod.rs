@@ -13,6 +13,7 @@ mod followers;
 mod load;
 mod promises;
 mod repair;
+mod replies;
 mod signing;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -77,6 +78,7 @@ pub(crate) fn judge(facts: &Facts) -> Verdicts {
     predicates.extend(few_links(facts));
     predicates.extend(timing::catches_up(facts));
     predicates.extend(load::within_limits(facts));
+    predicates.extend(replies::all(facts));
     predicates.extend(followers::all(facts));
     Verdicts { complete: facts.complete, predicates }
 }

@@ -5,12 +5,13 @@ use std::fmt::Write;
 use super::{Status, Verdict, Verdicts};
 
 /// Each promise, after the start of its predicates' names. The last has all that are left.
-const PROMISES: [(&str, &str); 7] = [
+const PROMISES: [(&str, &str); 8] = [
     ("P1", "1. Never wrong"),
     ("P2", "2. On time, or missing"),
     ("P3", "3. One verdict"),
     ("P4", "4. A bounded proposer"),
     ("P5", "5. Custody"),
+    ("Q", "What an answer means"),
     ("F", "Followers"),
     ("", "Other checks"),
 ];

@@ -164,7 +164,7 @@ fn garbles(facts: &Facts, upstream: usize, follower: usize) -> bool {
     })
 }
 
-fn hears_only_liars(facts: &Facts, node: usize) -> bool {
+pub(super) fn hears_only_liars(facts: &Facts, node: usize) -> bool {
     let misleads =
         |&v: &usize| garbles(facts, v, node) || (!facts.honest[v] && hears_only_liars(facts, v));
     facts.plan.is_follower(node) && facts.plan.validators[node].upstreams.iter().all(misleads)

@@ -5,6 +5,7 @@
 //! as digests. Times are seconds on the harness's clock since the start of the plan's slot 0,
 //! with any stretch divided out, and bytes are wire bytes.
 
+mod queries;
 mod run_dir;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use swell_protocol::Purpose;
 
 use crate::plan::{Action, Plan};
+pub use queries::{List, Question, Reply, Signed};
 pub use run_dir::{Error, Recorder};
 
 /// How long after the start of a publish its traffic is counted.
@@ -161,6 +163,12 @@ pub enum Event {
     },
     /// A node ended a get by saying that the block is past retention.
     GetExpired { root: Digest },
+    /// A client put a `question` to its node, which `was_ready` then or not. Each of a node's has another `id`.
+    Query { id: u64, question: Question, timeout_s: f64, was_ready: bool },
+    /// The node replied to the question with this `id`.
+    Reply { id: u64, reply: Reply },
+    /// The node accepted a block's header. It is recorded only if the scenario has `queries_per_s`.
+    Announced { slot: u64, root: Digest },
     /// The call for one of [`Plan::supplies`] ended: the node confirmed the block, or failed with `error`.
     Supplied { supply: usize, error: Option<String> },
     /// A node that restarted on an emptied, old or damaged disk said for the first time that it is

@@ -370,6 +370,11 @@ pub struct NodeSettings {
     /// If true, a client that asks for a published block also names the block's slot.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub gets_name_slots: bool,
+    /// How many questions of every kind the clients ask in a second, in all, at random nodes. They put every kind of
+    /// reply to the test, but searches and certificates take packets, so this is off where times are measured.
+    /// See `journal/judging-every-reply.md`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub queries_per_s: Option<f64>,
     /// Changes to the protocol's tuning values, by name, for experiments.
     pub tuning: BTreeMap<String, f64>,
 }
@@ -403,6 +408,7 @@ impl Default for NodeSettings {
             compress: true,
             get_timeout_s: 4.0,
             gets_name_slots: false,
+            queries_per_s: None,
             tuning: BTreeMap::new(),
         }
     }

@@ -86,6 +86,7 @@ impl Scenario {
         }
         within("node.turn_notice_s", self.node.turn_notice_s, SECONDS)?;
         within("node.get_timeout_s", self.node.get_timeout_s, 0.1..=60.0)?;
+        within("node.queries_per_s", self.node.queries_per_s, 0.01..=10_000.0)?;
         within("expect.deadline_s", self.expect.deadline_s, SECONDS)?;
         within("expect.later.deadline_s", self.expect.later.map(|l| l.deadline_s), SECONDS)?;
         for own in &self.expect.slots {

@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::parts::{SLOT_S, event, some};
-use super::{chain, custody, followers, items, links, scarce};
+use super::{chain, custody, followers, items, links, queries, scarce};
 use crate::plan::{Epoch, Overrides, Plan};
 use crate::scenario::{
     Adversary, Amount, Behaviour, Block, Class, Conduct, Declared, Direction, DiskState, Effect,
@@ -44,11 +44,19 @@ const FIRST_FOLLOWERS_SEED: u64 = 7_000_000;
 const SCARCE_SEEDS: std::ops::Range<u64> = 8_000_000..9_000_000;
 /// These seeds, instead, put [`custody`] to the test with supplies, drains and replaced disks.
 const DURABILITY_SEEDS: std::ops::Range<u64> = 10_000_000..11_000_000;
+/// A seed from here on is like the one that is smaller by so much, and its clients ask [`queries`] of every kind.
+const FIRST_QUERIES_SEED: u64 = 100_000_000;
 /// How often the roles of one scenario are dealt before it does without liars.
 const DEALS: u64 = 16;
 
 /// The scenario of one seed. It is the same on every machine, until this function changes.
 pub fn scenario(seed: u64) -> Scenario {
+    if seed >= FIRST_QUERIES_SEED {
+        let mut scenario = scenario(seed % FIRST_QUERIES_SEED);
+        scenario.name = format!("seed-{seed}");
+        queries::add(&mut scenario);
+        return scenario;
+    }
     if SCARCE_SEEDS.contains(&seed) {
         return scarce::scenario(seed);
     }

@@ -12,6 +12,7 @@ mod followers;
 mod items;
 mod links;
 mod parts;
+mod queries;
 mod scarce;
 
 use std::any::Any;
@@ -42,7 +43,8 @@ pub struct Args {
     /// 4000000 on, their links are of every kind instead. From 5000000 on, blocks are made of items.
     /// From 6000000 on, rates are misjudged. From 7000000 on, there are followers. The million
     /// from 8000000 on have 70 to 160 validators, and a block that only one is left with. The
-    /// million from 10000000 on have supplies, drains and replaced disks
+    /// million from 10000000 on have supplies, drains and replaced disks. Add 100000000 to any seed,
+    /// and its clients also ask for blocks, headers, lists, ends of streams and certificates at random
     #[arg(long, default_value = "0..1000", value_parser = parse_seeds)]
     seeds: Range<u64>,
     /// How many to run at once [default: one for each core]

@@ -64,7 +64,7 @@ impl Machine {
             wire: Wire::new(plan, me, ChaCha8Rng::from_rng(&mut rng)),
             rng,
             disk: Disk::new(stage),
-            client: Client::new(me),
+            client: Client::new(stage, me),
             process: None,
             probe: Probe::new(if stage.is_exact { 1 } else { PROBE_ONE_IN }),
             inner_probe: misleads.then(|| Probe::new(PROBE_ONE_IN)),

@@ -16,6 +16,7 @@
 //! | `diagnose`, `trace`, `arrivals` | nothing: they show what a block, or a validator, is doing |
 
 mod arrivals;
+mod asker;
 mod bottlenecks;
 mod bulk;
 mod client;
@@ -52,7 +53,7 @@ use swell_protocol::{Engine, Slot, Tuning};
 
 use crate::chain::Chain;
 use crate::finish::{Shown, finish};
-use crate::history::{History, Run, Runner};
+use crate::history::{History, Run, Runner, Signed};
 use crate::links::Routes;
 use crate::plan::{Condition, Overrides, Plan, Slots, Workload};
 use crate::scenario::Scenario;
@@ -194,6 +195,8 @@ impl Simulation {
             routes: Routes::new(&plan),
             library: Library::new(!is_exact),
             workloads: BTreeMap::new(),
+            honest: plan.honest(),
+            signed: Vec::new(),
             plan: Arc::new(plan.clone()),
             is_exact,
             wrapper,
@@ -218,6 +221,9 @@ struct Stage {
     library: Library,
     /// The items of each block that has rounds, from the first until its window closes.
     workloads: BTreeMap<usize, Arc<Workload>>,
+    honest: Vec<bool>,
+    /// The blocks that have been published, oldest first.
+    signed: Vec<Signed>,
     /// Whether every node parses, rebuilds and stores for itself.
     is_exact: bool,
     wrapper: Option<Wrapper>,

@@ -27,7 +27,7 @@ use super::items::{Draft, Items};
 use super::post::Post;
 use super::transport::{NOISE_BYTES, Transport};
 use super::wire::{TICK, Wire};
-use super::{Stage, cost};
+use super::{Stage, asker, cost};
 use crate::history;
 use crate::plan::{Behaviour, Conduct};
 pub(super) use running::Running;
@@ -218,20 +218,20 @@ impl Process {
                 }
             }
             // The checks hold a node to its supply from the sync on, which is earlier.
-            Output::Recorded(..) | Output::Spare(..) | Output::Reply { .. } => {}
+            Output::Recorded(..) | Output::Spare(..) => {}
+            Output::Reply { id, reply } => {
+                if let Some((root, answer)) = parts.client.on_reply(now, id, reply) {
+                    self.answer(now, root, answer, parts);
+                }
+            }
             Output::Answer(root, answer) => self.answer(now, root, answer, parts),
             Output::Event(event) => self.note(now, event, parts),
         }
     }
 
     fn answer(&mut self, now: Duration, root: Root, answer: Answer, parts: &mut Parts) {
-        let (answer, size_bytes) = match answer {
-            Answer::Available(bytes) => {
-                let (digest, size_bytes) = (parts.stage.library.digest(root, &bytes), bytes.len());
-                (history::Answer::Available { digest, size_bytes }, size_bytes)
-            }
-            Answer::Invalid(_) => (history::Answer::Invalid, 0),
-        };
+        let size_bytes = if let Answer::Available(bytes) = &answer { bytes.len() } else { 0 };
+        let answer = asker::verdict(parts.stage, root, &answer);
         if parts.client.begin_receiving(root) {
             self.begin(now + cost::HAND_OVER.of(size_bytes), Job::HandOver(root, answer));
         } else {
@@ -242,7 +242,13 @@ impl Process {
 
     fn note(&mut self, now: Duration, event: Event, parts: &mut Parts) {
         match event {
-            Event::Announced(header, _) => _ = self.announced.insert(header.id(), now),
+            Event::Announced(header, _) => {
+                self.announced.insert(header.id(), now);
+                if parts.stage.plan.node.queries_per_s.is_some() {
+                    let (slot, root) = (header.slot, header.id().root.into());
+                    parts.client.record(now, history::Event::Announced { slot, root });
+                }
+            }
             Event::Available(block, timing) => {
                 let since = self.announced.remove(&block);
                 let at = |offset| since.map(|since: Duration| (since + offset).as_secs_f64());

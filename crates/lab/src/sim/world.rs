@@ -19,7 +19,7 @@ use super::wire::{TICK, Traffic, tick_at, time_of};
 use super::{Stage, cost};
 use crate::adversary::{self, Checked};
 use crate::chain::Chain;
-use crate::history::{self, Digest, Event, ROOTLESS, Record, TRAFFIC_WINDOW_S};
+use crate::history::{self, Digest, Event, ROOTLESS, Record, Signed, TRAFFIC_WINDOW_S};
 use crate::plan::{Action, Conduct, DiskState, Step};
 
 /// A node hashes the whole roster as it starts, so a large set starts on several threads, with so many for each at least.
@@ -78,7 +78,6 @@ pub(super) struct World {
     stage: Stage,
     pub machines: Vec<Machine>,
     ticker: Ticker,
-    honest: Vec<bool>,
     live_since: Vec<Option<Duration>>,
     /// The roots of each block's variants, once they are signed.
     roots: Vec<Vec<Root>>,
@@ -108,7 +107,6 @@ impl World {
         let mut world = Self {
             ticker: Ticker::new(&stage, &machines),
             machines,
-            honest: plan.honest(),
             live_since: vec![Some(Duration::ZERO); count],
             roots: vec![Vec::new(); plan.blocks.len()],
             is_open: vec![false; plan.blocks.len()],
@@ -236,11 +234,13 @@ impl World {
             Action::Supply { supply } => self.supply(now, validator, supply),
             Action::FetchSupply { supply } => {
                 let plan = &self.stage.plan;
-                if let Some(&root) = self.supplied.get(&supply).filter(|_| self.honest[validator]) {
+                if let Some(&root) =
+                    self.supplied.get(&supply).filter(|_| self.stage.honest[validator])
+                {
                     self.machines[validator].wish(now, root, None, plan.supply_expires(supply));
                 }
             }
-            Action::AskOnce if self.honest[validator] => self.ask_once(now, validator),
+            Action::AskOnce if self.stage.honest[validator] => self.ask_once(now, validator),
             Action::ReplaceDisk(how) => {
                 if self.roll.current().is_none() {
                     self.schedule(now, Task::Roll);
@@ -290,7 +290,7 @@ impl World {
     fn survey(&mut self, now: Duration) {
         let mut found = BTreeMap::<Root, IndexSet>::new();
         let validators = &self.machines[..self.stage.plan.validator_count()];
-        for machine in validators.iter().filter(|machine| self.honest[machine.index()]) {
+        for machine in validators.iter().filter(|machine| self.stage.honest[machine.index()]) {
             for (root, chunks) in machine.disk.stored() {
                 found.entry(root).or_default().add_all(&chunks);
             }
@@ -396,7 +396,7 @@ impl World {
         let mut block = self.stage.plan.blocks[index].clone();
         let proposer = &mut self.machines[block.proposer];
         let is_plain = block.items.is_none() && block.stream.is_none();
-        if self.stage.plan.heeds_advice && is_plain && self.honest[block.proposer] {
+        if self.stage.plan.heeds_advice && is_plain && self.stage.honest[block.proposer] {
             let node = proposer.call(&self.stage, now, self.ticker.post());
             let advised = node.map(|it| it.process.engine.swarm().live().advised_block_bytes());
             let size_bytes = block.size_bytes.min(advised.unwrap_or(u64::MAX) as usize);
@@ -479,6 +479,7 @@ impl World {
             let (root, layout) = (encoded.commitment().root(), encoded.commitment().layout());
             self.roots[block].push(root);
             let (root, n, k, digest) = (root.into(), layout.n(), layout.k(), *digest);
+            self.stage.signed.push(Signed { slot: planned.slot, proposer: planned.proposer, root });
             proposer.client.record(now, Event::PubRoot { block, variant, root, n, k, digest });
         }
         if matches!(planned.conduct, Conduct::Inconsistent(_)) {
@@ -491,7 +492,7 @@ impl World {
         let plan = &self.stage.plan;
         let block = &plan.blocks[index];
         let root = self.roots[index].get(block.variant_for(validator) as usize);
-        if let Some(&root) = root.filter(|_| self.honest[validator]) {
+        if let Some(&root) = root.filter(|_| self.stage.honest[validator]) {
             let expires = plan.slot_start(block.slot + RETAINED_SLOTS);
             self.machines[validator].wish(now, root, plan.slot_to_name(block), expires);
         }

@@ -89,9 +89,14 @@ impl Api {
         self.get(check).await.is_ok_and(|response| response.status() == StatusCode::OK)
     }
 
+    /// The JSON that a GET gives.
+    pub async fn read<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        json(self.get(path).await?).await
+    }
+
     /// The node's status.
     pub async fn status(&self) -> Result<Status> {
-        json(self.get("/v1/status").await?).await
+        self.read("/v1/status").await
     }
 
     /// Publishes a block, and returns its root once the proposer is no longer needed.
@@ -270,6 +275,11 @@ impl Refusal {
     /// Whether it said the second of those.
     pub fn is_catching_up(&self) -> bool {
         self.is("catching_up")
+    }
+
+    /// Whether the node said that it has caught up, and that this has not arrived.
+    pub fn is_missing(&self) -> bool {
+        self.is("missing")
     }
 
     /// Whether the node said that the block is past retention.

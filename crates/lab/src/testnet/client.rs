@@ -148,6 +148,11 @@ impl Harness {
             Notice::Lagged { missed } => {
                 return eprintln!("The history lacks {missed} events of validator {}.", node.index);
             }
+            Notice::Announced { slot, root, .. }
+                if self.setup.plan.node.queries_per_s.is_some() =>
+            {
+                Event::Announced { slot, root: root.into() }
+            }
             Notice::Verdict { .. } => return,
             Notice::Announced { .. } | Notice::Dispersed { .. } | Notice::Wanted { .. } => return,
         };

@@ -15,6 +15,7 @@
 //! and writes its own part of the history; they exchange nothing but the time (`clock`).
 
 mod api;
+mod asker;
 mod audit;
 mod board;
 mod client;

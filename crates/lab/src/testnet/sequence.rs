@@ -42,6 +42,7 @@ impl Harness {
         }
 
         let plan = &self.setup.plan;
+        self.begin_asking();
         let operators = (0..plan.validators.len()).map(|v| tokio::spawn(self.clone().operate(v)));
         let blocks = (0..plan.blocks.len()).map(|b| tokio::spawn(self.clone().carry(b)));
         let items = (0..plan.blocks.len()).map(|b| tokio::spawn(self.clone().collect_items(b)));

@@ -21,6 +21,7 @@ mod proposers;
 mod rates;
 mod reach;
 mod repair;
+mod replies;
 mod scarce;
 mod seeds;
 mod shapes;

@@ -15,9 +15,10 @@ use swell_protocol::{
 
 use super::{CHECK_TURNS, Parts, Process};
 use crate::chain::Chain;
+use crate::history::Event;
 use crate::plan::Slots;
-use crate::sim::cost;
 use crate::sim::items::{self};
+use crate::sim::{asker, cost};
 
 /// A process at one instant, with its machine.
 pub(in crate::sim) struct Running<'a> {
@@ -52,18 +53,15 @@ impl Running<'_> {
                 turn::handle(self, input);
             }
         }
-        let timeout = stage.plan.get_timeout();
-        let until = self.process.clock.read(now + timeout);
-        let (swarm, clock) = (self.process.engine.swarm(), self.process.clock);
-        for (root, slot) in self.parts.client.ask(now, timeout, swarm, clock) {
-            turn::handle(self, custody::Input::Fetch(root, until).into());
-            turn::handle(self, custody::Input::Asked(root, slot).into());
+        for input in self.parts.client.ask(now, &stage.plan, self.process.clock) {
+            turn::handle(self, input);
         }
         let signatures = SignatureWork::during(|| _ = turn::exchange(self));
         if !self.process.transport.twin_frames.is_empty() {
             self.process.take_twin_frames(now, stage);
             turn::exchange(self);
         }
+        self.ask_question();
 
         let process = &mut *self.process;
         process.start_work(now, stage);
@@ -78,6 +76,29 @@ impl Running<'_> {
         if process.turns.is_multiple_of(if stage.is_exact { CHECK_TURNS } else { 16 * CHECK_TURNS })
         {
             process.engine.swarm().check_invariants();
+        }
+    }
+
+    /// Puts the client's next question, if that is due, and records this turn's replies.
+    fn ask_question(&mut self) {
+        let (now, stage) = (self.now, self.parts.stage);
+        if let Some((id, question, timeout)) = self.parts.client.asker.ask(now, stage) {
+            let clock = self.process.clock;
+            let was_ready = self.process.engine.swarm().readiness(clock.read(now)).is_ok();
+            let timeout_s = timeout.as_secs_f64();
+            self.parts
+                .client
+                .record(now, Event::Query { id: id.0, question, timeout_s, was_ready });
+            let (query, deadline) = (asker::query(stage, question), clock.read(now + timeout));
+            turn::handle(self, Input::Query { id, query, deadline });
+            if stage.plan.node.queries_per_s.is_some() {
+                turn::exchange(self);
+            }
+        }
+        let client = &mut *self.parts.client;
+        for (id, reply) in std::mem::take(&mut client.asker.replies) {
+            let event = client.asker.note(now, stage, id, reply);
+            client.record(now, event);
         }
     }
 
