@@ -231,7 +231,7 @@ class Swell:
         return cast(Status, self._ask("/v1/status"))
 
     def promote(self) -> SigningStatus:
-        """Makes a spare the key's active node. Call it only once the active node has ended for good."""
+        """Makes a spare the active node. Call it only once the active one has ended for good."""
         return cast(SigningStatus, self._ask("/v1/promote", "POST"))
 
     def drain(self) -> DrainStatus:
