@@ -96,7 +96,9 @@ pub enum Hindrance {
     #[error("another process has the shared guard's lease; this node signs once that has run out")]
     LeaseElsewhere,
     /// It cannot ask its shared guard.
-    #[error("the shared guard is out of reach, so this node skips its turns")]
+    #[error(
+        "the shared guard is out of reach or is not this key's, so this node skips its turns; `swell status` says why"
+    )]
     GuardUnreachable,
     /// Peers say that the key has a shared guard, and this process has none.
     #[error(

@@ -21,8 +21,9 @@ use crate::{
     SharedGuard, SlotClaim, async_trait, id_file,
 };
 
-/// A crashed holder's lease ends after this many seconds, and half a second more at most. etcd's election must fit in it.
-const LEASE_SECONDS: i64 = 3;
+/// etcd ends a lease up to half a second late, and a spare looks four times a second. So a crashed holder is replaced
+/// within 3 s, which leaves 2 s for the links. A new leader of etcd's starts all leases afresh.
+const LEASE_SECONDS: i64 = 2;
 
 /// One validator key's record in etcd.
 pub struct Etcd {

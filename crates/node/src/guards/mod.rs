@@ -10,6 +10,7 @@ mod status;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use swell_codec::Root;
+use swell_guard::GuardFault;
 use swell_protocol::{GuardMode, Slot, Swarm};
 use swell_store::{GuardError, SecondGuard, Store};
 
@@ -88,6 +89,11 @@ impl Guards {
     pub fn is_used(&self, slot: Slot) -> bool {
         self.second.as_ref().is_some_and(|second| second.is_used(slot))
             || self.shared.as_ref().is_some_and(|shared| slot < shared.floor())
+    }
+
+    /// Why the shared guard cannot be used, if there is one.
+    pub fn fault(&self) -> Option<GuardFault> {
+        self.shared.as_ref()?.fault()
     }
 
     /// Logs that this process has become a spare that will not take over after a crash.

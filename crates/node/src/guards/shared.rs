@@ -21,7 +21,7 @@ use crate::driver::inbox::Mailer;
 use crate::error::Error;
 use crate::unattended::{Io, spawn_runtime};
 
-/// It adds to a takeover, and a lease of 3 s outlasts many polls that fail.
+/// It adds to a takeover, and a lease outlasts several polls that fail.
 const POLL_GAP: Duration = Duration::from_millis(250);
 /// A claim or a poll ends after this long. It covers the election of a new leader in etcd.
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -176,7 +176,13 @@ impl Inner {
                     return Ok(());
                 }
                 Err(GuardRefusal::Fault(cause @ GuardFault::Unreachable(_))) => fault = cause,
-                Err(refusal) => return Err(refusal),
+                Err(refusal) => {
+                    // The block that has the slot may yet be published here.
+                    if refusal == GuardRefusal::Taken(slot) {
+                        self.memory().offers.remove(&slot);
+                    }
+                    return Err(refusal);
+                }
             }
             sleep(RETRY_GAP).await;
         }

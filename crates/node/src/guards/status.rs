@@ -53,7 +53,6 @@ pub enum Role {
 
 impl Guards {
     pub fn status(&self, swarm: &Swarm) -> SigningStatus {
-        let shared = self.shared.as_ref();
         SigningStatus {
             guard: self.kind,
             role: match swarm.signing_role() {
@@ -61,8 +60,8 @@ impl Guards {
                 SigningRole::Spare => Role::Spare,
             },
             needs_promotion: self.needs_promotion(swarm),
-            guard_fault: shared.and_then(|it| it.fault()).map(|fault| fault.to_string()),
-            guard_floor: shared.map(|it| it.floor()),
+            guard_fault: self.fault().map(|fault| fault.to_string()),
+            guard_floor: self.shared.as_ref().map(|it| it.floor()),
             second_guard_file: self.second.as_ref().map(|it| it.path().display().to_string()),
         }
     }

@@ -32,7 +32,7 @@ impl Node {
                 status if status.role == Role::Active => return Ok(status),
                 _ if Instant::now() < deadline => sleep(SILENCE.1).await,
                 _ => {
-                    let fault = self.0.guards.shared.as_ref().and_then(|shared| shared.fault());
+                    let fault = self.0.guards.fault();
                     return Err(
                         fault.map_or(Error::NotPromoted, |it| Error::SharedGuard(it.into()))
                     );

@@ -138,9 +138,9 @@ impl Node {
             };
             let wait = match (self.ask(look).await?, cause_while_on_time.take()) {
                 (Ok(Err(error)), Some(cause)) if shows_slot_ended(&error) => {
-                    return Err(Error::Refused(cause));
+                    return Err(self.with_guards_fault(Error::Refused(cause)));
                 }
-                (Ok(answer), _) => return answer,
+                (Ok(answer), _) => return answer.map_err(|error| self.with_guards_fault(error)),
                 (Err(wait), earlier) => {
                     cause_while_on_time = wait.is_on_time.then(|| wait.cause.clone()).or(earlier);
                     wait
@@ -153,10 +153,20 @@ impl Node {
             }
             waited += std::mem::replace(&mut looked_at, Instant::now()).elapsed().min(LONGEST_GAP);
             if waited >= wait.patience {
-                return Err(wait.cause.into());
+                return Err(self.with_guards_fault(wait.cause.into()));
             }
             // The shortest waits are for one round trip.
             tokio::time::sleep((waited / 8).min(longest_pause)).await;
+        }
+    }
+
+    /// The protocol knows only that the shared guard cannot be used, and not why.
+    fn with_guards_fault(&self, error: Error) -> Error {
+        match (&error, self.0.guards.fault()) {
+            (Error::Refused(PublishError::Hindered(Hindrance::GuardUnreachable)), Some(fault)) => {
+                Error::SharedGuard(fault.into())
+            }
+            _ => error,
         }
     }
 }

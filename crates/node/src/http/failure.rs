@@ -79,7 +79,9 @@ impl From<Error> for Failure {
                 return Self::unavailable(word, Reason::Signing(*hindrance));
             }
             Error::SharedGuard(GuardRefusal::Fault(_)) => {
-                (StatusCode::SERVICE_UNAVAILABLE, "guard_unavailable")
+                let reason = Reason::Signing(Hindrance::GuardUnreachable);
+                let Self(status, problem) = Self::unavailable("guard_unavailable", reason);
+                return Self(status, Problem { message: error.to_string(), ..problem });
             }
             Error::NotPromoted => (StatusCode::CONFLICT, "not_promoted"),
             Error::Refused(CatchingUp) | Error::NotAhead(AheadError::LacksSet(_)) => {
