@@ -47,9 +47,9 @@ const PASSES_PER_TICK: [usize; 2] = [32, 8];
 /// The kinds of gap.
 #[derive(Clone, Copy, Debug)]
 pub enum Gap {
-    /// The slot has leapt beyond the live ones. Every other gap counts as a leap too. Readiness ignores leaps, or a chain
-    /// that keeps leaping would withhold it.
-    Leap,
+    /// The slot has leapt beyond the live ones, or a validator behind NAT has lost what may have been its last honest link.
+    /// Every other gap counts as this kind too. Readiness ignores it, or a chain that keeps leaping would withhold that.
+    Brief,
     /// The process has stood still.
     Pause,
     /// The process has started, or was cut off or behind, or another process has had its key. No earlier check counts.
@@ -108,6 +108,8 @@ pub struct CatchUp {
     /// True once this process has had its peers' lists. A node that is a quorum by itself needs them only that once.
     pub has_been_complete: bool,
     passes_in_tick: usize,
+    /// The number of live links at the last tick.
+    links: usize,
     strangers: Strangers,
     /// Since when each follower has waited for a check of this node's.
     followers: BTreeMap<PeerId, Time>,
@@ -115,7 +117,7 @@ pub struct CatchUp {
 
 impl CatchUp {
     pub fn on_gap(&mut self, now: Time, gap: Gap) {
-        (self.gaps[Gap::Leap as usize], self.gaps[gap as usize]) = (now, now);
+        (self.gaps[Gap::Brief as usize], self.gaps[gap as usize]) = (now, now);
         if matches!(gap, Gap::Outage) {
             (self.running, self.checked_at) = (None, None);
         }
@@ -204,7 +206,7 @@ impl CatchUp {
     pub fn review(&mut self, cx: &Env, lists: &Passes) {
         // A check that ends may have begun before the last gap, and the next may need no list.
         for _ in 0..2 {
-            if !self.has_read_since(Gap::Leap) {
+            if !self.has_read_since(Gap::Brief) {
                 self.begin(cx.now);
             }
             let Some(Check { since, .. }) = self.running else { return };
@@ -244,9 +246,14 @@ impl CatchUp {
         }
     }
 
-    pub fn on_tick(&mut self, now: Time) {
+    pub fn on_tick(&mut self, cx: &Env) {
         self.passes_in_tick = 0;
-        self.judging.take_if(|it| now > it.until);
+        self.judging.take_if(|it| cx.now > it.until);
+        let links = cx.live_peers().count();
+        let has_lost_link = std::mem::replace(&mut self.links, links) > links;
+        if has_lost_link && Source::of(cx) == Source::BehindNat && has_few_links(cx) {
+            self.on_gap(cx.now, Gap::Brief);
+        }
     }
 
     /// Reads validators that have no link, if the links have not been enough. Call it once in a tick.
@@ -258,14 +265,11 @@ impl CatchUp {
         if cx.is_follower() || checking.max(judging).is_none() {
             return self.strangers = Strangers::default();
         }
-        let set = cx.quorum.epoch();
-        let has_few_links = !Weight::of(set, cx.live_peers()).includes_honest()
-            && !cx.complete_quorum(set, cx.live_peers());
         let is_due = |&peer: &PeerId| {
             !cx.is_live(peer) && !lists.is_running(peer) && self.is_due(cx, lists, peer)
         };
         let is_overdue = checking.max(judging) >= Some(LINKS_PATIENCE);
-        let hidden = strangers::behind_nat(cx).filter(|_| is_overdue || has_few_links);
+        let hidden = strangers::behind_nat(cx).filter(|_| is_overdue || has_few_links(cx));
         let hidden = Vec::from_iter(hidden.filter(is_due));
         let (order, most) = match () {
             _ if judging >= Some(LINKS_PATIENCE) => (strangers::sample(cx), DIALS_PER_TICK),
@@ -280,6 +284,12 @@ impl CatchUp {
             self.passes_in_tick += 1;
         }
     }
+}
+
+/// True if all of a validator's links may lie, and are no quorum with it either.
+fn has_few_links(cx: &Env) -> bool {
+    let set = cx.quorum.epoch();
+    !Weight::of(set, cx.live_peers()).includes_honest() && !cx.complete_quorum(set, cx.live_peers())
 }
 
 /// True if, since this time, so many peers that have caught up have given their lists that one of them is honest.

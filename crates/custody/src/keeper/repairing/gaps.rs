@@ -17,7 +17,7 @@ const LINKING_TIME: Duration = Duration::from_secs(10);
 impl Repairing {
     pub(super) fn on_gap(&mut self, cx: &Env, gap: Gap) {
         self.catch_up.on_gap(cx.now, gap);
-        if !matches!(gap, Gap::Leap) {
+        if !matches!(gap, Gap::Brief) {
             self.attendance.on_return(cx);
         }
     }
@@ -89,7 +89,7 @@ impl Keeper {
     pub(crate) fn knows_headers(&self, cx: &Env) -> bool {
         let Repairing { catch_up, blocks, .. } = &self.repairing;
         self.is_in_touch(cx)
-            && (catch_up.has_read_since(Gap::Leap) || catch_up.has_lists(cx, blocks, Time::NEVER))
+            && (catch_up.has_read_since(Gap::Brief) || catch_up.has_lists(cx, blocks, Time::NEVER))
     }
 
     /// True if this node must read lists again for a client that has asked at this time.
@@ -144,7 +144,7 @@ impl Keeper {
     pub(crate) fn follow_partition(&mut self, cx: &mut Cx) {
         let state = &mut self.repairing;
         if std::mem::replace(&mut state.was_ahead, cx.view.is_ahead) && !cx.view.is_ahead {
-            state.on_gap(cx, Gap::Leap);
+            state.on_gap(cx, Gap::Brief);
         }
         match (state.partitioned_since, cx.view.is_partitioned) {
             (None, true) => {

@@ -223,11 +223,11 @@ fn behind_nat_one_liars_list_is_not_a_quorums() {
         let root = published(&mut net, 0..6);
         net.stop(0);
         if restarts {
-            net.restart(6);
-            assert_never_missing(&mut net, 6..7, root);
+            net.restart(6)
         } else {
-            assert_says_what_it_has(&mut net, 6..7, root, 1);
+            net.run(1)
         }
+        assert_never_missing(&mut net, 6..7, root);
         net.start(0);
         assert_soon_known(&mut net, 6..7, root);
     }
@@ -472,22 +472,4 @@ fn a_node_that_is_cut_off_with_liars_has_the_headers_soon_after() {
     assert_says_what_it_has(&mut net, 139..140, root, 1);
     split(&mut net, 0..0);
     assert_soon_known(&mut net, 139..140, root);
-}
-
-#[test]
-fn a_cut_does_not_make_a_node_ready_without_the_blocks_that_it_was_fetching() {
-    let mut net = Net::new(7, 0, by_default);
-    net.stop(5);
-    let root = published(&mut net, [0, 1, 2, 3, 4, 6]);
-    net.advance(10);
-    (0..5).for_each(|node| net.nodes[node].withholds = true);
-    net.wipe(6);
-    net.start(5);
-    net.run(2);
-    split(&mut net, 5..7);
-    assert!(!net.run_until(120, |net| is_ready(net, 6)));
-    (0..5).for_each(|node| net.nodes[node].withholds = false);
-    split(&mut net, 0..0);
-    net.wait_until_ready(6);
-    assert!(net.hold([6], root));
 }

@@ -1,8 +1,9 @@
 //! Headers whose proposers a node was not told, and those of a set that it was not in.
 
-use swell_types::{Checked, Roster, Told};
+use swell_types::wire::repair::Items;
+use swell_types::{Checked, ProposersPerSlot, Roster, Told};
 
-use super::super::expiry::{named_and_published, without_schedule};
+use super::super::expiry::{named_and_published, restart_in, without_schedule};
 use super::*;
 use crate::Lag;
 
@@ -262,4 +263,45 @@ fn a_node_has_the_headers_of_a_cut_that_it_has_not_noticed_within_seconds() {
         net.tamper = |_, ends, _| ends;
         assert_soon_known(&mut net, 0..count, root);
     }
+}
+
+#[test]
+fn a_header_that_only_this_nodes_disk_still_has_is_not_missing() {
+    let mut net = without_schedule(4);
+    let root = net.block(100);
+    published_to_those_told(&mut net, root, 1);
+    net.advance(6);
+    assert!(net.run_until(30, |net| net.hold([3], root)));
+    (0..4).for_each(|node| net.stop(node));
+    (1..3).for_each(|node| net.wipe(node));
+    // No peer can list the header back to it.
+    net.tamper = |_, ends, message| {
+        if let Control::Repair { message: Repair::Page { items, .. } } = message
+            && let Items::Blocks { headers, .. } = items
+        {
+            headers.0.clear();
+        }
+        ends
+    };
+    net.start(3);
+    net.wait_until_ready(3);
+    net.run(5);
+    assert_eq!(header_in(&net, 3, root, 1), Err(Lag::Unjudged));
+    assert_eq!(list_lag(&net, 3, 1), Some(Lag::Unjudged));
+}
+
+#[test]
+fn an_unnamed_signer_withholds_no_list_of_a_slot_that_has_a_named_proposer() {
+    let mut net = Net::new(7, 0, by_default);
+    let told = Epoch::first(0, net.epoch.roster().clone(), [1; 32], Arc::new(Told));
+    restart_in(&mut net, told.with_proposers_per_slot(ProposersPerSlot::All));
+    let root = net.block(100);
+    published_to_those_told(&mut net, root, 1);
+    name(&mut net, 6, 1, 1);
+    net.advance(1);
+    for _ in 0..12 {
+        net.input(6, Input::ReadLists);
+        net.tick();
+    }
+    assert_eq!((header_in(&net, 6, root, 1), list_lag(&net, 6, 1)), (Err(Lag::Unjudged), None));
 }
