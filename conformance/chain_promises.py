@@ -24,26 +24,19 @@ def _is_expired(get):
 
 @promise("10a")
 def expired_is_true(h):
-    """A node says expired only of a block that is past retention."""
-    first = {e["json"]["root"]: e["slot"] for e in reversed(h.ok("publish"))}
+    """A node says expired only to a get that names a slot which is past retention."""
     for e in h.all("get"):
         if e["status"] == 404 and "liars" not in h.facts:
-            slot = _slot_given(e) or first.get(e["root"])
+            slot = _slot_given(e)
             yield not _is_expired(e) or (slot is not None and h.is_past(slot, e["t"])), e
 
 
 @promise("10b", timing=True)
 def expired_is_said(h):
-    """It says so if it is given the slot, even when it is far behind, or if it once had the block."""
-    had = {}
-    for e in h.ok("get"):
-        had.setdefault((e["node"], e["root"]), []).append(e["t"])
+    """It says so if it is given the slot, even when it is far behind."""
     for e in h.all("get"):
-        node, root, told = e["node"], e["root"], e["began"] - TOLD_S
-        last = max((t for t in had.get((node, root), ()) if t < e["began"]), default=-math.inf)
-        since = told if _slot_given(e) else min(last, told)
-        if e["status"] == 404 and (e.get("far_behind") or h.live(node, since, e["t"])):
-            slot = _slot_given(e) or h.kept_for(node, root, told)
+        slot, told = _slot_given(e), e["began"] - TOLD_S
+        if e["status"] == 404 and (e.get("far_behind") or h.live(e["node"], told, e["t"])):
             if slot is not None and h.is_past(slot, told):
                 yield _is_expired(e), e
 

@@ -9,6 +9,8 @@ from world import Node, set_of
 
 # "The list of a recent slot may still grow." A certified header has this long to reach a node.
 NEWS_SECONDS = 3
+# A node that a fault has kept from a header has this long to get it afterwards.
+MEND_SECONDS = 12
 # After this long, a node with a current disk may be ready without the blocks of its downtime.
 DOWNTIME_SECONDS = 15
 
@@ -65,6 +67,25 @@ class Checker(streams.Checker):
     def must_be_known(self, turn: Record, asked_at: float) -> bool:
         return turn.get("block") in self.undeniable(turn["slot"], asked_at)
 
+    def must_have_heard(self, record: Record, slot: int) -> list[str]:
+        """Those of a slot's `undeniable` blocks whose headers no fault can have kept from a node."""
+        blocks = self.undeniable(slot, record["t0"])
+        return [block for block in blocks if self.has_heard_signer(record, slot, block)]
+
+    def has_heard_signer(self, record: Record, slot: int, block: str) -> bool:
+        number, (when, signers) = record["node"], self.certified[slot][block]
+        since, left = max(when - 1, record["t0"] - MEND_SECONDS), self.signers_left(slot, block)
+        if self.is_follower(number):
+            return not any(map(self.is_shaken, range(len(self.nodes))))
+        reached = [it for it in left if self.was_within_reach(number, it, since)]
+        node, validators = self.nodes[number], set_of(self.sets, slot)
+        if validators["turns"] == "named" and (record["run"], slot) not in node.named:
+            # It takes over a third of the stake to vouch for the header.
+            return reached == signers
+        # A start or a pause is no excuse while every quorum that the node reads has a signer.
+        is_in_quorum = left == signers and validators is self.sets[-1]
+        return any(is_in_quorum or self.was_within_reach(it, number, since) for it in reached)
+
     def deny(self, record: Record, kind: str, slot: int, *facts: str | None) -> None:
         """Fails a node that has denied a certified block, with the facts that hint at a cause."""
         node, validators = self.nodes[record["node"]], set_of(self.sets, slot)
@@ -94,7 +115,12 @@ class Checker(streams.Checker):
         strangers = {*record["proposers"]} - {self.proposers[slot]}
         if strangers and self.knows_set(node, slot, record["t0"]):
             self.fail(record, "a list names a false proposer")
-        for block in self.undeniable(slot, record["t0"]):
+        accounted = {*record["unheard"], *(proposer for proposer, _ in record["listed"])}
+        if accounted != {*record["proposers"]} | {it for it, _ in record["listed"]} or (
+            record["knows_all"] and not record["proposers"]
+        ):
+            self.fail(record, "a list says that a proposer had no block")
+        for block in self.must_have_heard(record, slot):
             self.counts["judged lists of slots"] += 1
             if [self.proposers[slot], self.roots[block]] not in record["listed"]:
                 self.deny({**record, "block": block}, "a list lacks a certified block", slot)
@@ -116,7 +142,7 @@ class Checker(streams.Checker):
         block = record["block"]
         if record.get("error") == "missing" and self.has_heard_nobody(record):
             self.fail(record, "a node answers before it has heard a peer", "header")
-        slots = [it for it in self.published[block] if block in self.undeniable(it, record["t0"])]
+        slots = [it for it in self.published[block] if block in self.must_have_heard(record, it)]
         if slots and record["status"] in (200, 404):
             self.counts["judged headers"] += 1
             if record["status"] == 404:
@@ -145,7 +171,7 @@ class Checker(streams.Checker):
 
     def on_certificate(self, record: Record, node: Node) -> None:
         slot, block = record["slot"], record["block"]
-        if record["status"] == 404 and self.must_be_known(record, record["t0"]):
+        if record["status"] == 404 and block in self.must_have_heard(record, slot):
             self.deny(record, "a certified header is denied", slot, "for a certificate")
         if record["status"] != 200:
             return

@@ -502,22 +502,19 @@ class Model(World):
 
     def check_expired(self, record, node, block):
         self.counts["judged expiries"] += 1
+        if record["slot"] is None:
+            return self.fail(record, "a get that names no slot says expired")
         slots = [slot for slot, (when, _) in self.published[block].items() if when < record["t0"]]
         is_misled = self.was_misled(record["node"], record["t0"])
-        if not slots or is_misled or record["slot"] not in (None, max(slots)):
+        if not slots or is_misled or record["slot"] != max(slots):
             return
         if not self.is_retained(max(slots), record["t"]):
             debts = (self.debts_of(other, block, record["t0"]) for other in range(len(self.nodes)))
             if any(it.why == "receipt" and self.now < it.time for it in itertools.chain(*debts)):
                 self.fail(record, "a block is called expired within its ten minutes")
         else:
-            heights = [slot // self.rounds for slot, _ in self.attempts[block]]
-            heights += [self.height_at(self.supplied[block])] if block in self.supplied else []
-            is_repeat = min(heights) < max(slots) // self.rounds
             certified = "certified" if self.published[block][max(slots)][1] else ""
-            is_unaware = record["slot"] is None and not self.knows_retained(record, node)
-            repeat = "of repeated bytes" * (is_repeat and is_unaware)
-            self.fail(record, "a retained block is called expired", certified, repeat)
+            self.fail(record, "a retained block is called expired", certified)
 
     def check_missing(self, record, node, block):
         self.counts["judged misses"] += 1
@@ -529,9 +526,16 @@ class Model(World):
             # Only a get that names a slot can be told that the block has expired.
             return
         # If the bytes were published again since its verdict, it may truly be missing them.
-        if first < record["t0"] and all(at < first for at in self.attempts[block].values()):
+        has_verdict = first < record["t0"] and all(at < first for at in self.attempts[block].values())
+        # After the retention, only a get that names a slot is told that the block has expired.
+        slots = [slot for slot, _ in self.attempts[block]]
+        is_retained = any(self.is_retained(slot, record["t"]) for slot in slots)
+        is_retained &= not self.was_misled(record["node"], record["t0"])
+        # Where the chain tells the slots, the default retention also promises ten minutes.
+        is_young = self.network["retained"] is None and not self.is_clock
+        if has_verdict and is_retained:
             self.fail(record, "a verdict goes back to missing")
-        elif record["slot"] is not None and not self.was_skewed(record["t0"]):
+        elif record["slot"] is not None and not self.was_skewed(record["t0"]) and not is_young:
             height = self.height_at(record["t0"])
             if not self.is_clock:
                 height = min(height, node.told.get(record["run"], 0) // self.rounds)

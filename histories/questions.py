@@ -85,6 +85,8 @@ class Player(streams.Player):
             return {
                 "proposers": [self.number_of(key) for key in answer["proposers"]],
                 "listed": [[self.number_of(it["proposer"]), it["root"]] for it in answer["blocks"]],
+                "unheard": [self.number_of(key) for key in answer.get("unheard", [])],
+                "knows_all": answer.get("knows_all_proposers", False),
                 "equivocated": any(it["equivocated"] for it in answer["blocks"]),
             }
 

@@ -77,7 +77,9 @@ START = [
 ]
 MISSING, EXPIRED = ({"status": 404, "error": word} for word in ("missing", "expired"))
 AGAIN = {"status": 503, "error": "catching_up"}
-LIST = call("list", 3, slot=8, proposers=[0], listed=[[0, ROOT]], equivocated=False)
+LISTED = {"proposers": [0], "listed": [[0, ROOT]], "unheard": [], "knows_all": True}
+LIST = call("list", 3, slot=8, equivocated=False, **LISTED)
+UNHEARD = {"listed": [], "unheard": [0]}
 HEADER = call("header", 3, block=BLOCK, slot=8)
 READ = note("read", 3, slot=8, slices=1, is_start=True, whole=BLOCK, verdict="available", root=ROOT)
 ASKED = {"slot": 8, "block": BLOCK, "threshold": "one_third", "subject": [8, 0, ROOT]}
@@ -90,6 +92,8 @@ DEAF = [
     note("links_changed", name=1, is_mended=False),
     *start(3),
 ]
+CUT = DEAF[:2]
+NOBODY = {"proposers": [], "unheard": []}
 DRAIN = call("drain", 3)
 DRAINED = [DRAIN, call("drain_state", 3, draining=True, safe_to_wipe=True), *wipe(3)]
 CENSUS = note("census", 3, block=OTHER, found=32, statuses=[200, 404])
@@ -101,7 +105,11 @@ GIVEN = [*(call("give", node, slot=12, status=204) for node in (1, 2)), *[note("
 
 # The failure, the true lines, and what is forged in the last of them.
 CASES = [
-    ("a list lacks a certified block", [LIST], {"listed": []}),
+    ("a list lacks a certified block", [LIST], UNHEARD),
+    ("a list lacks a certified block", [*wipe(3), LIST], UNHEARD),
+    ("a list says that a proposer had no block", [*CUT, {**LIST, **UNHEARD}], {"unheard": []}),
+    ("a list says that a proposer had no block", [*CUT, {**LIST, **UNHEARD}], NOBODY),
+    ("a get that names no slot says expired", [*begin(200), get(3, **MISSING)], EXPIRED),
     ("a list has a block that nobody published there", [LIST], {"listed": [[1, "bb"]]}),
     ("a list calls an honest proposer an equivocator", [*wipe(1), LIST], {"equivocated": True}),
     ("a list names a false proposer", [LIST], {"proposers": [1]}),
@@ -137,7 +145,7 @@ CASES = [
     ("a block that is owed is called missing", [get(1)], MISSING),
     ("a block that is owed is called expired", [get(3, block=OTHER)], EXPIRED),
     ("a block that is owed is not given without peers", [get(1, took=13)], AGAIN),
-    ("a retained block is called expired", [get(3)], EXPIRED),
+    ("a retained block is called expired", [get(3, slot=8)], EXPIRED),
     ("an expired block is called missing", [*begin(200), get(3, slot=8, **EXPIRED)], MISSING),
     ("a verdict goes back to missing", [get(3), get(3)], MISSING),
     ("a chunk is lost", [call("chunk", 1, block=BLOCK, index=5)], MISSING),

@@ -69,7 +69,7 @@ async def stream(
         await halfway(proposer)
     has_passed_halfway.set()
     await call
-    if verdict == "abandoned":
+    if verdict != "available":
         again = {"expect": [409], "why": "a slot whose stream has broken off can have no block"}
         await net.publish(slot, block[:half], **again)
         await net.next_slot(3)
@@ -103,7 +103,7 @@ async def streams(net: Network, quick: bool) -> None:
         (net.roster.proposer(slot), 409, "the slot has its block"),
     ]:
         await net.call(node, f"/v1/slots/{slot}/stream", b"more", expect=[status], why=why)
-    await stream(net, os.urandom(size), "abandoned", restart)
+    await stream(net, os.urandom(size), "missing", restart)
     too_long = os.urandom(MAX_BLOCK_BYTES + 1)
     await stream(net, too_long, "abandoned", expect=[413], why="the block is too large")
     await net.statuses()

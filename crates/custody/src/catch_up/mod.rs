@@ -47,8 +47,9 @@ const PASSES_PER_TICK: [usize; 2] = [32, 8];
 /// The kinds of gap.
 #[derive(Clone, Copy, Debug)]
 pub enum Gap {
-    /// The slot has leapt beyond the live ones, or a validator behind NAT has lost what may have been its last honest link.
-    /// Every other gap counts as this kind too. Readiness ignores it, or a chain that keeps leaping would withhold that.
+    /// The slot has leapt beyond the live ones, the node has joined the set, or it is behind NAT and has lost what may have
+    /// been its last honest link. Every other gap counts as this kind too. Readiness ignores it, or a chain that keeps
+    /// leaping would withhold that.
     Brief,
     /// The process has stood still.
     Pause,

@@ -243,13 +243,13 @@ fn known_issue_c7_blocks_that_peers_want_are_kept_until_the_room_is_full() {
 }
 
 #[test]
-#[should_panic(expected = "it is missing again")]
-fn known_issue_n_keep10_a_root_that_only_peers_have_deleted_long_ago_is_not_missing() {
+fn a_root_that_peers_have_long_forgotten_is_expired_if_its_slot_is_named() {
     let mut net = Network::new(validators(4, 4), &[], |_, _| {});
     let later = (0..32_768u32).map(|it| Root::from_bytes(blake3::hash(&it.to_le_bytes()).into()));
     let deleted = Vec::from_iter([root(0)].into_iter().chain(later));
     (1..4).for_each(|at| net.handle(at, Input::Disk(DiskNews::Tombstones(deleted.clone()))));
     net.advance(0..4, 300);
     net.run(4.0);
-    assert!(net.get(0, root(0), None, 2.0) != Err(Absence::Missing), "it is missing again");
+    assert_eq!(net.get(0, root(0), None, 2.0), Err(Absence::Missing));
+    assert_eq!(net.get(0, root(0), Some(1), 2.0), Err(Absence::Expired));
 }

@@ -143,7 +143,10 @@ impl Keeper {
     /// Notes the start or the end of a partition. It must follow every change of the view.
     pub(crate) fn follow_partition(&mut self, cx: &mut Cx) {
         let state = &mut self.repairing;
-        if std::mem::replace(&mut state.was_ahead, cx.view.is_ahead) && !cx.view.is_ahead {
+        let (is_ahead, is_outside) = (cx.view.is_ahead, !cx.is_follower() && state.is_outside(cx));
+        let is_level_again = std::mem::replace(&mut state.was_ahead, is_ahead) && !is_ahead;
+        let has_joined = std::mem::replace(&mut state.was_outside, is_outside) && !is_outside;
+        if is_level_again || has_joined {
             state.on_gap(cx, Gap::Brief);
         }
         match (state.partitioned_since, cx.view.is_partitioned) {

@@ -473,3 +473,19 @@ fn a_node_that_is_cut_off_with_liars_has_the_headers_soon_after() {
     split(&mut net, 0..0);
     assert_soon_known(&mut net, 139..140, root);
 }
+
+#[test]
+fn many_joiners_have_the_old_sets_headers_within_seconds_though_none_lists_them() {
+    for slots in [0, 9] {
+        let mut net = Net::new(9, 0, with_used_disk);
+        net.replace_sets(&[(0, 0..2), (10, 2..9)], false);
+        net.advance(slots.min(8));
+        let root = published(&mut net, 0..2);
+        net.advance(slots);
+        let has_it = |net: &Net, node: usize| {
+            let (custody, members) = net.nodes[node].process.as_ref().unwrap();
+            custody.keeper().facts(root, members).header.is_some()
+        };
+        assert!(net.run_until(2, |net| (2..7).all(|node| has_it(net, node))), "{slots}");
+    }
+}
