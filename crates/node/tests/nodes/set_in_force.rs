@@ -19,7 +19,7 @@ async fn assert_lacks(node: &Node, slot: Slot, first_slot: Slot) {
     let fault = status.store.fault.unwrap();
     assert!(fault.contains(&format!("set of slot {first_slot} is in force")), "{fault}");
     let refusal = node.publish(slot, block(1, 5000)).await.err().unwrap();
-    assert!(matches!(refusal, Error::Refused(PublishError::CatchingUp { .. })), "{refusal}");
+    assert!(matches!(refusal, Error::Refused(PublishError::CatchingUp)), "{refusal}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -66,7 +66,7 @@ pub(super) fn is_calm(facts: &Facts, node: usize, block: usize, asked: Range<f64
 /// Why a node cannot have caught up at this time, if the harness knows that. In case of doubt it counts a peer as heard.
 ///
 /// A validator that has caught up still gets the blocks of its own side of a cut, and may call others missing. So for a
-/// get it need only have heard a quorum since its start.
+/// get it need only have heard some peer since its start.
 pub(super) fn lag(facts: &Facts, node: usize, t_s: f64, is_get: bool) -> Option<&'static str> {
     let (plan, life) = (facts.plan, &facts.lives[node]);
     let from_s = life.last_start_s(t_s).max(t_s - NOTICE_S);
@@ -78,11 +78,11 @@ pub(super) fn lag(facts: &Facts, node: usize, t_s: f64, is_get: bool) -> Option<
         };
         peer == node || facts.lives[peer].during(heard_from_s - PACKET_S, t_s).any(reaches)
     };
-    let hears_quorum = match plan.is_follower(node) {
-        true => (0..facts.lives.len()).any(|peer| peer != node && is_heard(peer)),
-        false => plan.epochs.iter().any(|epoch| beside_two_thirds(plan, epoch, is_heard).is_ge()),
-    };
-    if !hears_quorum {
+    let hears_quorum = !plan.is_follower(node)
+        && plan.epochs.iter().any(|epoch| beside_two_thirds(plan, epoch, is_heard).is_ge());
+    let needs_one_peer = is_get || plan.is_follower(node);
+    let hears_peer = || (0..facts.lives.len()).any(|peer| peer != node && is_heard(peer));
+    if !(hears_quorum || (needs_one_peer && hears_peer())) {
         return Some("was cut off");
     }
     let own = heights(facts, node, from_s, t_s);

@@ -116,7 +116,10 @@ fn a_node_that_only_refuses_breaks_p2a_and_p2c_whatever_its_cause() {
 
 #[test]
 fn a_wrong_clock_excuses_a_fetch_only_if_the_block_seems_to_be_outside_retention() {
-    for (ahead_s, broken) in [(60, &["P2c"][..]), (-7, &["P2c"]), (1000, &[]), (-1000, &[])] {
+    // A node in a far slot has not caught up either, so it must not say "missing" (Q7).
+    for (ahead_s, broken) in
+        [(60, &["P2c", "Q7"][..]), (-7, &["P2c"]), (1000, &["Q7"]), (-1000, &["Q7"])]
+    {
         let mut script = Script::calm();
         script.apply(25.0, 3, Action::SetClockSkew { ahead_ms: ahead_s * 1000 });
         assert_eq!(script.ask(3, 30.0, 50.0, Answer::Missing).broken(), broken, "{ahead_s} s");
