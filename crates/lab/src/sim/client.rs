@@ -34,6 +34,8 @@ struct Wish {
     slot: Option<Slot>,
     /// When the block leaves custody, after which asking is pointless.
     expires: Duration,
+    /// True if the search that the client holds open began before the node had caught up.
+    began_early: bool,
 }
 
 /// A get that has yet to have its reply.
@@ -41,6 +43,8 @@ struct Get {
     root: Root,
     /// The end of the search that has already been begun for the next get.
     next_until: Option<Duration>,
+    /// The query did not see the get begin. A whole one says to ask again if that was before its node had caught up.
+    began_early: bool,
 }
 
 pub(super) struct Client {
@@ -75,8 +79,10 @@ impl Client {
     }
 
     pub fn wish(&mut self, root: Root, slot: Option<Slot>, expires: Duration) {
-        self.wishes.entry(root).or_insert(Wish { call: Call::Idle, slot, expires }).expires =
-            expires;
+        self.wishes
+            .entry(root)
+            .or_insert(Wish { call: Call::Idle, slot, expires, began_early: false })
+            .expires = expires;
     }
 
     pub fn is_asking_for(&self, root: Root) -> bool {
@@ -85,7 +91,13 @@ impl Client {
 
     /// Begins a get for each root that has none open, unless it has left custody, and asks for the end of those
     /// that have timed out. It gives what the node must be told.
-    pub fn ask(&mut self, now: Duration, plan: &Plan, clock: Clock) -> Vec<Input> {
+    pub fn ask(
+        &mut self,
+        now: Duration,
+        plan: &Plan,
+        clock: Clock,
+        is_caught_up: bool,
+    ) -> Vec<Input> {
         if self.deadline().is_none_or(|deadline| deadline > now) {
             return Vec::new();
         }
@@ -100,11 +112,13 @@ impl Client {
                 _ => continue,
             };
             begun.extend((wish.call == Call::Idle).then_some(root));
+            let began_early = std::mem::replace(&mut wish.began_early, searches && !is_caught_up);
             wish.call = Call::Searching(until);
             if let Some(deadline) = query_until.map(|it| clock.read(it)) {
                 let (id, query) = (QueryId(self.gets_begun), BlockQuery::new(root, wish.slot));
                 self.gets_begun += 1;
-                self.gets.insert(id, Get { root, next_until: searches.then_some(until) });
+                self.gets
+                    .insert(id, Get { root, next_until: searches.then_some(until), began_early });
                 wish.call = Call::Waiting(id);
                 inputs.push(Input::Query { id, query: Query::Block(query), deadline });
             }
@@ -138,7 +152,7 @@ impl Client {
         id: QueryId,
         reply: Reply,
     ) -> Option<(Root, swell_protocol::Answer)> {
-        let Some(Get { root: asked, next_until }) = self.gets.remove(&id) else {
+        let Some(Get { root: asked, next_until, began_early }) = self.gets.remove(&id) else {
             self.asker.replies.push((id, reply));
             return None;
         };
@@ -146,6 +160,7 @@ impl Client {
         let root = asked.into();
         let ending = match reply {
             Reply::Verdict(_, answer) => return Some((asked, answer)),
+            Reply::Missing if began_early => Event::GetRefused { root, is_catching_up: true },
             Reply::Missing => Event::GetEnd { root, answer: Answer::Missing },
             Reply::Expired => Event::GetExpired { root },
             other => {

@@ -53,7 +53,8 @@ impl Running<'_> {
                 turn::handle(self, input);
             }
         }
-        for input in self.parts.client.ask(now, &stage.plan, self.process.clock) {
+        let is_caught_up = self.process.engine.swarm().is_caught_up();
+        for input in self.parts.client.ask(now, &stage.plan, self.process.clock, is_caught_up) {
             turn::handle(self, input);
         }
         let signatures = SignatureWork::during(|| _ = turn::exchange(self));
