@@ -38,6 +38,13 @@ Only the last was built. Its price is that a link has no features for its first 
 | Announce | 136 | 138 |
 | Hello, once each way on a link | | 12, or 34 with the program's full build name |
 
+The simulated cost is within the noise of the draws. On seeds 0 to 7 of `links/slow-links-among-eight`, whose links have no room to spare, the mean p99 was 3.16 s before and 3.22 s after, with a spread of 0.1 s between seeds. Four of those seeds miss a deadline on each side. The two builds also differ in some of custody's messages. No large network was compared.
+
+Of the 268 scenarios that CI runs, the 196 cheapest ran on the new framing, and seven differed from what they expect. Five of those were as expected again after the next unrelated change of messages. The other two already differed before the framing:
+
+- `known-issues/M38-both-bursts-are-lost` no longer shows its issue on its seed. About one seed in twenty does.
+- `attacks/the-second-block-after-an-equivocation` is late on its seed. Of seeds 1 to 4, the same one is late in the last release and in this build.
+
 ## What the longer messages brought out
 
 A proposer of a tiny block waited 0.9 s instead of 0.1 s for a certificate among 140 validators. We first blamed the Hellos, but it was the same without them. Under its cap, a proposer serves last the peers that it has sent most. Three of its eleven collectors were such peers, and the rest gave 93 shares of the 94 needed. A search now lets its collectors go first, as it already did in sets with many lanes.

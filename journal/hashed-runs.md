@@ -24,6 +24,10 @@ The bug is put back by [a patch](../bench/experiments/planted-bugs/growing-run.p
 |---|---|
 | simulator: 5 validators on 100 Mbps, 6 blocks of 16 MB, 25% loss, reads of 2 | 6 seeds of 6; with 2 blocks, 2 of 2 |
 | simulator: 8 MB, 10% loss in bursts, 10 ms of jitter | 0 of 6 |
+| fuzzer, with bursts of any peer, block and hop, cut between two reads | in none of six runs, of 2,400 to 15,000 inputs |
+| fuzzer, whose bursts are by default a proposer's seeds of a long block, in four lanes | 2 runs of 2 from no corpus, after about 500 and 1,500 inputs |
+
+With the fix, five real nodes on 100 Mbps at 25% loss ran through 75 blocks of 16 MB. That alone proves little, since the bug showed once in 150.
 
 Taking runs whole left the simulated p50 and p99 unchanged to the millisecond in `five-regions`, `proposers/everybody` and `few/one-of-4-lags-and-one-replays-on-fast-links`. The worst pair of the second moved from 0.418 to 0.444 s.
 
@@ -44,3 +48,4 @@ A release build aborts on a panic. We listed what can panic outside tests in `li
 QUIC, TLS and HTTP are other people's parsers, and were not read.
 
 The fuzzer's one standing alarm hid the rest: it ended two runs of three within four minutes. The slot 2^64 - 1 was written as "no slot". It now has an encoding of its own, at no cost to other slots.
+A second alarm was the fuzzer's own mistake: its honest peers gave collectors receipts without the signature of their set.
