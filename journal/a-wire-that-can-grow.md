@@ -40,7 +40,7 @@ Only the last was built. Its price is that a link has no features for its first 
 
 The simulated cost is within the noise of the draws. On seeds 0 to 7 of `links/slow-links-among-eight`, whose links have no room to spare, the mean p99 was 3.16 s before and 3.22 s after, with a spread of 0.1 s between seeds. Four of those seeds miss a deadline on each side. The two builds also differ in some of custody's messages. No large network was compared.
 
-Of the 268 scenarios that CI runs, the 196 cheapest ran on the new framing, and seven differed from what they expect. Five of those were as expected again after the next unrelated change of messages. The other two already differed before the framing:
+Of the 268 scenarios that CI runs, 197 ran on the new framing, and seven differed from what they expect. Five of those were as expected again after the next unrelated change of messages. The other two already differed before the framing:
 
 - `known-issues/M38-both-bursts-are-lost` no longer shows its issue on its seed. About one seed in twenty does.
 - `attacks/the-second-block-after-an-equivocation` is late on its seed. Of seeds 1 to 4, the same one is late in the last release and in this build.
