@@ -1,5 +1,7 @@
 # Answers that remain wrong
 
+These answers were later [given up or redefined](answers-about-this-node.md).
+
 In each case, two histories look the same to the node that answers, and the promises ask for a different answer in each.
 
 | answer | one history | the other | why the node cannot refuse in both |

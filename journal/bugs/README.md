@@ -928,13 +928,13 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [W184: a keeper's downtime turns an expired supply into a missing one](bug-W184-a-keepers-downtime-revives-a-supply.md)
 - [W185: a node that loses packets calls a block missing whose chunks it has confirmed (open)](bug-W185-loss-makes-an-owed-block-missing.md)
 - [W186: a node that gets only short packets gives a root's older header](bug-W186-short-packets-leave-an-older-header.md)
-- [W187: after the upgrade, replaced disks deny a named proposer's block (open)](bug-W187-upgraded-copies-deny-a-named-block.md)
-- [W188: bytes that a cut-off proposer has just published again are called expired (open)](bug-W188-republished-bytes-are-called-expired.md)
+- [W187: after the upgrade, replaced disks deny a named proposer's block](bug-W187-upgraded-copies-deny-a-named-block.md)
+- [W188: bytes that a cut-off proposer has just published again are called expired](bug-W188-republished-bytes-are-called-expired.md)
 - [W189: a clock that steps back lets a proposer use a slot that it called unused](bug-W189-a-clock-step-reopens-an-unused-slot.md)
 - [W190: a follower denies a certified header while its upstream's chain lags](bug-W190-a-lagging-upstream-hides-a-header.md)
 - [W191: a follower denies certified blocks while its upstream gets only short packets](bug-W191-a-narrow-upstream-hides-headers.md)
 - [W192: spares that start before their twins deny a certified block](bug-W192-spares-deny-a-certified-block.md)
-- [W193: a proposer that lost its disk forgets its word (open)](bug-W193-a-lost-disk-forgets-its-word.md)
+- [W193: a proposer that lost its disk forgets its word](bug-W193-a-lost-disk-forgets-its-word.md)
 - [W194: a follower whose chain lags denies a certified header](bug-W194-a-lagging-follower-denies-a-header.md)
 - [W195: the handle listed chunks whose file had just gone](bug-W195-the-handle-lists-chunks-that-have-gone.md)
 - [W196: a proposer whose root never reached its disk says that it had no block](bug-W196-an-unwritten-root-is-taken-for-no-block.md)
@@ -947,9 +947,9 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [W203: a failed start hides a wipe](bug-W203-a-failed-start-hides-a-wipe.md)
 - [W204: restarts before the upgrade make retained slots expired](bug-W204-restarts-before-the-upgrade-make-retained-slots-expired.md)
 - [W205: backups that are copied into their emptied directories deny a certified block](bug-W205-a-backup-in-the-same-directory.md)
-- [W206: a deposed node certifies a block that its spare denies (open)](bug-W206-a-deposed-node-certifies-a-block-that-its-spare-denies.md)
-- [W207: a deposed node completes a quorum that denies its spare's block (open)](bug-W207-a-deposed-node-completes-a-quorum-that-denies-its-spares-block.md)
-- [W208: a disk that is put back denies what its replacement certified (open)](bug-W208-a-disk-that-is-put-back-denies-what-its-replacement-certified.md)
+- [W206: a deposed node certifies a block that its spare denies](bug-W206-a-deposed-node-certifies-a-block-that-its-spare-denies.md)
+- [W207: a deposed node completes a quorum that denies its spare's block](bug-W207-a-deposed-node-completes-a-quorum-that-denies-its-spares-block.md)
+- [W208: a disk that is put back denies what its replacement certified](bug-W208-a-disk-that-is-put-back-denies-what-its-replacement-certified.md)
 - [C29: slices used up the aliases, and every node aborted](bug-C29-slices-use-up-the-aliases.md)
 - [C30: a search for a certificate outlived its validator set](bug-C30-a-search-outlives-its-set.md)
 - [C31: a large buffer started a pool of threads](bug-C31-a-buffer-starts-threads.md)
@@ -1057,7 +1057,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [C137: a CometBFT validator that is behind stalls at each of its past turns](bug-C137-a-validator-that-is-behind-proposes-its-past-turns.md)
 - [C138: an emptied node that gets the next set first refuses the set in force](bug-C138-the-next-set-shuts-out-the-set-in-force.md)
 - [C139: some takeovers take 22 s (open)](bug-C139-some-takeovers-take-22-s.md)
-- [C140: a dead proposer's broken stream is not called abandoned (open)](bug-C140-a-dead-proposers-stream-ends-missing.md)
+- [C140: a dead proposer's broken stream is not called abandoned](bug-C140-a-dead-proposers-stream-ends-missing.md)
 - [C141: a half-sent block stalled a drain while a validator was down](bug-C141-a-half-sent-block-stalls-a-drain.md)
 - [C142: a block in flight is never dispersed once its peers restart in a later round](bug-C142-restarted-peers-sign-for-no-earlier-round.md)
 - [C143: a read-only disk at the upgrade keeps healthy peers from signing (open)](bug-C143-a-read-only-disk-at-the-upgrade.md)

@@ -1,4 +1,4 @@
-# W206: a deposed node certifies a block that its spare denies (open)
+# W206: a deposed node certifies a block that its spare denies
 
 **Found by** the test of the late fixes.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `Signer::awaits_key` withholds only a successor's receipts. A node that was active goes on giving them after its grants have lapsed, so one key counts on both sides. It is W197 with the twins changed over.
 
-**Test.** `tests/bugs/mends/an_active_node_in_a_partition_certifies_a_block_that_its_spare_denies.py`.
+**Test.** `tests/run --bug W206`.
 
-**Why it is open.** It was found too late for a tested change. A process that needs votes should give receipts only while it has them, on links that have just been heard.
+**Why it stayed open.** It was found too late for a tested change. A process that needs votes should give receipts only while it has them, on links that have just been heard.
+
+**How it ended.** [A negative answer is now about the node that gives it](../answers-about-this-node.md), so the answer in question is either true or no longer given.

@@ -1,4 +1,4 @@
-# W207: a deposed node completes a quorum that denies its spare's block (open)
+# W207: a deposed node completes a quorum that denies its spare's block
 
 **Found by** the test of the late fixes.
 
@@ -6,4 +6,6 @@
 
 **Cause.** A node's lists count with its whole stake though its grants have lapsed and its twin is silent. So one key counts on both sides, as in W197 and W206.
 
-**Test.** `tests/bugs/mends/a_deposed_node_completes_a_quorum_that_denies_its_spares_block.py`.
+**Test.** `tests/run --bug W207`.
+
+**How it ended.** [A negative answer is now about the node that gives it](../answers-about-this-node.md), so the answer in question is either true or no longer given.

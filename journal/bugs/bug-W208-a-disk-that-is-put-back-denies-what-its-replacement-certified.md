@@ -1,4 +1,4 @@
-# W208: a disk that is put back denies what its replacement certified (open)
+# W208: a disk that is put back denies what its replacement certified
 
 **Found by** the test of the late fixes.
 
@@ -6,4 +6,6 @@
 
 **Cause.** `is_outdated` goes by the disk alone. This one is no copy and has had no twin, so it counts as remembering, though its voters have granted the key to another since.
 
-**Test.** `tests/bugs/mends/a_disk_that_is_put_back_denies_what_its_replacement_certified.py`.
+**Test.** `tests/run --bug W208`.
+
+**How it ended.** [A negative answer is now about the node that gives it](../answers-about-this-node.md), so the answer in question is either true or no longer given.

@@ -1,4 +1,4 @@
-# W209: spares without their keys complete a quorum that lists a slot as empty (open)
+# W209: spares without their keys complete a quorum that lists a slot as empty
 
 **Found by** the test of the late fixes.
 
@@ -6,4 +6,6 @@
 
 **Cause.** From the record: a spare that has left standby, and has no grants, still gives lists that count with its key's stake. The fix of W197 withholds only its receipts.
 
-**Test.** `tests/bugs/mends/spares_without_their_keys_complete_a_quorum_that_lists_a_slot_as_empty.py`.
+**Test.** `tests/run --bug W209`.
+
+**How it ended.** [A negative answer is now about the node that gives it](../answers-about-this-node.md), so the answer in question is either true or no longer given.

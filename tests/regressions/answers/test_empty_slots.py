@@ -84,3 +84,38 @@ def test_many_readers_at_once_get_each_slots_own_answer(network):
         ends = in_parallel(lambda slot, at=node: ending(at, slot, 20_000), range(4, 100))
         assert ends == ["missing", "available"] * 48
         assert time.monotonic() - began < 5, "a reader has waited for a slot that is over"
+
+
+@pytest.mark.bug("C97")
+@pytest.mark.seconds(70)
+def test_a_new_disk_beside_a_dead_validator_leaves_no_question_open(network, trigger):
+    net = by_clock(network, 4).up()
+    Certified(net[0])
+    net[3].kill()
+    time.sleep(3)
+    net[2].kill()
+    if trigger:
+        net[2].disk.wipe()
+    time.sleep(6)
+    empty = net.slot()
+    net[2].start()
+    net.wait_ready(net[:3])
+    time.sleep(40)
+    Certified(net[0])
+    for node in net[:3]:
+        assert (node.header("ab" * 32).error, ending(node, empty, 12_000)) == ("missing", "missing")
+        assert_unheard(node, empty)
+
+
+@pytest.mark.bug("C159")
+def test_empty_slots_end_while_the_proposers_live_peers_hold_under_a_third(network, trigger):
+    net = by_clock(network, 4, slot_ms=200, stakes=[4, 3, 2, 1])
+    net.roster.set(retained_slots=100)
+    Certified(net.up()[0])
+    for node in net[2:] if trigger else net[2:3]:
+        node.kill()
+    time.sleep(15)
+    for node in net[:2]:
+        node.wait_ready()
+        assert ending(node, slot := net.next_turn(net[0]), 15_000) == "missing"
+        assert_unheard(node, slot)

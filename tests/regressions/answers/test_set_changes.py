@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from regressions.answers.asking import Certified, by_clock, cut_off
+from regressions.answers.asking import Certified, by_clock, cut_off, ending
 from rig import require
 
 pytestmark = pytest.mark.seconds(45)
@@ -83,3 +83,21 @@ def test_a_joiner_catches_up_from_joiners_that_have_none_of_the_old_blocks(netwo
     certified.watch(new, 15)
     net.links.heal()
     certified.assert_known(new, 20)
+
+
+@pytest.mark.bug("C74")
+def test_a_follower_of_a_new_set_answers_once_the_old_one_is_switched_off(network, trigger):
+    net, old, new = handing_over(network, [0, 1, 2, 3], [4, 5, 6, 7], 12)
+    follower = net.add_follower(new)
+    net.start(nodes=net.nodes).wait_for_slot(16)
+    net.wait_ready([*new, follower])
+    for node in old + new if trigger else new:
+        node.stop()
+    net.start(nodes=new).wait_ready([*new, follower])
+    for _ in range(3):
+        certified = Certified(net[4])
+        time.sleep(8)
+        for node in (net[5], follower):
+            certified.assert_known([node], 0)
+            assert node.get(certified.root) == certified.data and node.certificate(certified.root)
+            assert ending(node, certified.slot - 1, 2000) == "missing"
