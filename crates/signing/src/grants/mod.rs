@@ -7,6 +7,7 @@
 //! A grant names no last slot, so that no block waits for one. It is a *lease* instead, which every packet on its link
 //! renews. A lease is measured by the holder's own clock, so [`pause`] covers a holder whose clocks stood still.
 
+mod anchors;
 pub(crate) mod claimant;
 pub(crate) mod grantor;
 pub(crate) mod lineage;
@@ -26,6 +27,7 @@ use swell_types::wire::grants::{Claim, Intent, Offer, Rival, Taken, Terms, TwinM
 use swell_types::wire::signing::{Signing, Testimony};
 use swell_types::{GuardMode, Membership, PeerId, Slot, Time, quorum};
 
+use self::anchors::{ANCHORS, Anchors};
 use self::claimant::Claimant;
 use self::lineage::Disk;
 use self::pause::Confirmations;
@@ -64,7 +66,8 @@ pub(crate) struct Grants {
     needs_voters: bool,
     pub sampled: Sampled,
     pub refusals: Refusals,
-    pub confirmations: Confirmations,
+    confirmations: Confirmations,
+    anchors: Anchors,
     /// When each validator was last asked or dialled.
     tried_at: BTreeMap<PeerId, Time>,
 }
@@ -176,37 +179,66 @@ impl Grants {
             })
     }
 
-    /// True if no other process can get `slot`, whatever the clocks have done.
+    /// True if enough voters, or in a large set an anchor, have confirmed `slot`.
     fn is_confirmed(&self, slot: Slot, members: &Membership) -> bool {
         let voters = members.epoch_of(slot).and_then(|it| self.voters.get(&it.first_slot()));
-        let Some(voters) = voters.filter(|_| !members.follows_clock()) else { return true };
+        if members.follows_clock() {
+            return true;
+        } else if self.is_sampled(slot, members) {
+            return self
+                .held
+                .keys()
+                .any(|&it| self.confirmations.reach(it, slot, members).is_some());
+        }
+        let Some(voters) = voters else { return true };
         let confirms = |peer, it: &Held| {
             self.confirmations.reach(peer, slot, members).is_some()
                 && !taken::covers(taken::of(&it.offer, true), slot, true, members)
         };
         let has_confirmed = |peer| self.held.get(&peer).is_some_and(|it| confirms(peer, it));
-        self.is_sampled(slot, members)
-            || self.is_quorum(slot, members, confirms)
-            || !voters.can_revoke(|peer| !has_confirmed(peer))
+        self.is_quorum(slot, members, confirms) || !voters.can_revoke(|peer| !has_confirmed(peer))
     }
 
     /// Asks the voters to confirm their grants, if a turn needs that. With few voters, a slot counts as a turn until its
     /// proposers are named, so that no block waits for the answers.
     pub fn ask_to_confirm(&mut self, cx: &mut Cx) {
         let members = cx.members;
-        if members.follows_clock() || self.is_sampled(members.slot(), members) {
+        if members.follows_clock() {
             return;
         }
-        let is_turn = |slot| {
-            members.is_my_slot(slot) || (self.held.len() <= FEW_VOTERS && members.is_untold(slot))
-        };
+        let is_sampled = self.is_sampled(members.slot(), members);
+        let has_few = !is_sampled && self.held.len() <= FEW_VOTERS;
+        let is_turn = |slot| members.is_my_slot(slot) || (has_few && members.is_untold(slot));
         let is_wanted =
             pause::signable(members).any(|it| is_turn(it) && !self.is_confirmed(it, members));
+        let mut room = if is_sampled { ANCHORS } else { usize::MAX };
         for (&peer, _) in self.held.iter().filter(|(_, it)| it.is_renewed) {
-            if is_wanted || self.confirmations.lacks_clock(peer) {
-                self.confirmations.ask(cx, peer);
+            if (is_wanted && room > 0) || self.confirmations.lacks_clock(peer) {
+                // An anchor that has yet to answer may be down, so the next tick asks others.
+                room = room.saturating_sub(self.confirmations.ask(cx, peer).into());
             }
         }
+    }
+
+    /// Takes a voter's confirmation. An anchor whose clock shows a pause is an anchor no longer.
+    pub fn on_confirmed(&mut self, cx: &Cx, peer: PeerId, slot: Slot, millis: u64) {
+        let is_steady = self.confirmations.on_answer(cx.now, peer, slot, millis);
+        if !is_steady && self.is_sampled(slot, cx.members) {
+            self.confirmations.forget(peer);
+            self.on_withdrawn(peer);
+        }
+    }
+
+    /// True once, when a process in a large set with told slots has lost its last anchor. Its grants are then void.
+    pub fn is_adrift(&mut self, members: &Membership) -> bool {
+        let has_any = self.held.values().any(|it| it.is_renewed);
+        let is_adrift = self.anchors.are_lost(has_any)
+            && !members.follows_clock()
+            && self.is_sampled(members.slot(), members);
+        if is_adrift {
+            self.forfeit();
+        }
+        is_adrift
     }
 
     /// True if a process with another disk and address has had the key since this disk's last process. One
@@ -255,7 +287,7 @@ impl Grants {
 
     /// This process has been paused or cut off, and now asks with this nonce. A twin may have taken its links.
     pub fn on_absence(&mut self, nonce: [u8; 16]) {
-        self.nonce = nonce;
+        (self.nonce, self.anchors) = (nonce, Anchors::default());
         self.held.values_mut().for_each(|it| it.is_renewed = false);
     }
 
@@ -423,6 +455,15 @@ impl Grants {
         self.ask_for_grants(cx, &renewed, is_active);
         self.keep_links(cx, links);
         let slot = members.slot();
+        if !members.follows_clock() && self.is_sampled(slot, members) {
+            let is_anchor = |peer| self.held.get(&peer).is_some_and(|it| it.is_renewed);
+            if let Some(peer) =
+                self.anchors.next(now, links, is_anchor, |it| self.tried_at.get(&it).copied())
+            {
+                self.tried_at.insert(peer, now);
+                cx.ask(peer, self.nonce);
+            }
+        }
         if is_active
             && !members.follows_clock()
             && self.are_held(now, slot, members)

@@ -92,30 +92,37 @@ impl Confirmations {
         !self.clocks.contains_key(&peer)
     }
 
-    /// A link has one question at a time, however fast the chain is.
-    pub fn ask(&mut self, cx: &mut Cx, peer: PeerId) {
+    /// A link has one question at a time, however fast the chain is. Says whether one has been sent.
+    pub fn ask(&mut self, cx: &mut Cx, peer: PeerId) -> bool {
         let slot = cx.members.slot();
         let is_known =
             self.confirmed.get(&peer).is_some_and(|it| it.0 == slot) && !self.lacks_clock(peer);
-        if !is_known && !self.asked.contains_key(&peer) {
+        let is_due = !is_known && !self.asked.contains_key(&peer);
+        if is_due {
             self.asked.insert(peer, slot);
             cx.send(peer, Signing::Confirm { slot });
         }
+        is_due
     }
 
-    /// Says whether the answer was asked for.
+    /// Takes an answer if it was asked for. Gives false if the voter's clock shows a pause.
     pub fn on_answer(&mut self, now: Time, peer: PeerId, slot: Slot, millis: u64) -> bool {
         if self.asked.get(&peer) != Some(&slot) {
-            return false;
+            return true;
         }
         self.asked.remove(&peer);
         self.confirmed.insert(peer, (slot, now));
         let reading = (Duration::from_millis(millis), now);
         let first = self.clocks.entry(peer).or_insert(reading);
-        if reading.0.saturating_sub(first.0) >= now - first.1 + LONGEST_PAUSE {
+        let is_steady = reading.0.saturating_sub(first.0) < now - first.1 + LONGEST_PAUSE;
+        if !is_steady {
             (*first, self.paused_at) = (reading, Some(now));
         }
-        true
+        is_steady
+    }
+
+    pub fn forget(&mut self, peer: PeerId) {
+        self.confirmed.remove(&peer);
     }
 
     /// A link has ended, or no longer has a grant.

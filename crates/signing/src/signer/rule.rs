@@ -34,6 +34,10 @@ impl Signer {
         }
     }
 
+    pub(super) fn needs_grants(&self) -> bool {
+        matches!(self.arbiter(), Arbiter::Peers)
+    }
+
     /// Checks everything but the guards, for a block or a stream, with its root if that is known.
     /// `now` must be the present, since the process may have been paused.
     pub fn may_sign(

@@ -115,3 +115,41 @@ fn by_the_clock_a_slot_that_comes_on_time_costs_no_lease_and_no_question() {
         assert!(net.signs(slot));
     }
 }
+
+#[test]
+fn in_a_large_set_a_paused_process_finds_that_its_anchors_are_gone_and_asks_again() {
+    for do_links_last in [false, true] {
+        let mut net = moves::large();
+        assert!(net.signs(10));
+        net.show(20, 1..300);
+        net.tamper = Box::new(|_, message| {
+            if let Signing::Confirmed { millis, .. } = message {
+                *millis += 25_000;
+            }
+        });
+        if !do_links_last {
+            unlink(&mut net, 1..300);
+            net.link(0, 1..300);
+        }
+        net.begin(20);
+        for _ in 0..4 * 25 {
+            assert!(!net.signs(20), "{do_links_last}");
+            net.run(0.25);
+        }
+        net.begin(22);
+        assert!(net.signs(22), "{do_links_last}");
+    }
+}
+
+#[test]
+fn in_a_large_set_a_process_replaces_its_anchors_as_its_links_change() {
+    let mut net = Net { reachable: |_| false, ..moves::large() };
+    unlink(&mut net, 5..300);
+    for first in 1..20 {
+        unlink(&mut net, [first]);
+        net.link(0, [first + 4]);
+        net.run(3.0);
+        net.begin(net.slot + 2);
+        assert!(net.signs(net.slot), "{first}");
+    }
+}
