@@ -2,8 +2,9 @@
 """Plays random histories of one validator's key on real nodes, and fails if it signs a slot twice.
 
 Three hosts have the key. They start, stop, crash and pause, and their data directories are emptied,
-restored from snapshots and copied from each other. A client asks every host to sign other bytes in
-every slot. When the faults end, exactly one host must sign again.
+restored from snapshots and copied from each other. The operator promotes any of them, rightly or
+not. A client asks every host to sign other bytes in every slot. When the faults end, the last host
+to have signed is promoted, and exactly one must sign again.
 """
 
 import argparse
@@ -26,6 +27,9 @@ from pathlib import Path
 
 SLOT_S = 0.5
 FAULTS = ["stop", "crash", "pause", "empty", "snapshot", "restore", "copy", "crash a peer"]
+FAULTS += ["promote"]
+# A promoted host waits up to 22 s for the lease of the last, and then for its evidence.
+TAKEOVER_S = 32
 
 
 class Host:
@@ -128,6 +132,9 @@ class History:
         if kind == "pause":
             host.pause(seconds)
             return
+        if kind == "promote":
+            host.post("/v1/promote", b"")
+            return
         host.stop(signal.SIGTERM if kind == "stop" else signal.SIGKILL)
         if kind == "empty":
             shutil.rmtree(host.data, ignore_errors=True)
@@ -152,7 +159,9 @@ class History:
                 self.fault()
             for host in self.twins:
                 host.start()
-            time.sleep(10)
+            time.sleep(2)
+            self.active.post("/v1/promote", b"")
+            time.sleep(TAKEOVER_S)
             calm = self.slot() + 2
             time.sleep(4)
             last = self.slot() - 1
