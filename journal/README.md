@@ -47,6 +47,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Model checking](model-checking.md) of custody and signing, and what it found.
 - [Losses that remain](losses-that-remain.md), [answers that remain wrong](answers-that-remain-wrong.md), [catching up under load](catching-up-under-load.md), and [judging every answer](judging-every-answer.md).
 - [Grants of a key](grants.md), [the key's own word](the-keys-own-word.md), and [backlogs under load](backlogs-under-load.md).
+- [One record for a key](one-record-for-a-key.md): spares that wait, shared guards, clones and paused machines.
 - [Handing over a key](handing-over-a-key.md), [surveys](surveys.md), and [the counts over the cap](the-counts-over-the-cap.md).
 - [What a node knows](what-a-node-knows.md), [a proposer's word](a-proposers-word.md), and [one expiry, and accepted headers](one-expiry-and-accepted-headers.md).
 - [A drain's debts](a-drains-debts.md).

@@ -1060,8 +1060,8 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [C140: a dead proposer's broken stream is not called abandoned](bug-C140-a-dead-proposers-stream-ends-missing.md)
 - [C141: a half-sent block stalled a drain while a validator was down](bug-C141-a-half-sent-block-stalls-a-drain.md)
 - [C142: a block in flight is never dispersed once its peers restart in a later round](bug-C142-restarted-peers-sign-for-no-earlier-round.md)
-- [C143: a read-only disk at the upgrade keeps healthy peers from signing (open)](bug-C143-a-read-only-disk-at-the-upgrade.md)
-- [C144: a peer's hung disk keeps a restarted validator from signing (open)](bug-C144-a-peers-hung-disk.md)
+- [C143: a read-only disk at the upgrade keeps healthy peers from signing](bug-C143-a-read-only-disk-at-the-upgrade.md)
+- [C144: a peer's hung disk keeps a restarted validator from signing](bug-C144-a-peers-hung-disk.md)
 - [C145: a new disk lost three turns after a clean stop](bug-C145-a-new-disk-loses-turns-after-a-clean-stop.md)
 - [C146: a crash costs turns that no witness shows (open)](bug-C146-a-crash-costs-turns.md)
 - [C147: a spare that was ready lost the next told slot](bug-C147-a-ready-spare-loses-the-next-slot.md)

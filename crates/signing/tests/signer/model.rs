@@ -3,18 +3,19 @@
 //! Stateright tries every sequence of a few actions. `SWELL_MODEL_DEPTH` adds so many to each. The links follow the
 //! transport's rule: a key has one link at each witness, and its other process only exchanges beacons there.
 
+mod judge;
 mod register;
+mod search;
 
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 
-use stateright::{Checker, HasDiscoveries, Model, Property};
 use swell_signing::{REVOCATION, TAKEOVER_SILENCE};
-use swell_types::wire::grants::Role;
 use swell_types::wire::signing::{Beacon, Continuity};
 
 use self::Action::*;
 use self::register::Register;
+pub use self::search::check_among;
 use super::*;
 
 /// The validator of each process. [`Cast::Four`] has only the first five.
@@ -548,115 +549,4 @@ impl State {
         }
         self.judge();
     }
-
-    fn judge(&mut self) {
-        for (host, slot) in HOSTS.into_iter().flat_map(|host| [0, 1].map(|it| (host, it))) {
-            if self.would_sign(host, self.slot + slot) {
-                let now = self.time(host);
-                let Process { node, open_slots, .. } = &mut self.processes[host];
-                node.begin_signing(now, self.slot + slot);
-                open_slots.insert(self.slot + slot);
-            }
-        }
-        self.breach = self.breach.or(self.find_breach());
-        let roles = HOSTS.map(|it| self.processes[it].node.grants.as_ref().map(|it| it.role));
-        let is_handed =
-            roles.iter().any(|it| matches!(it, Some(Role::Spare { successor: Some(_), .. })));
-        for (host, role) in HOSTS.into_iter().zip(roles) {
-            self.processes[host].must_wait = matches!(role, Some(Role::Spare { .. })) && !is_handed;
-        }
-    }
-
-    fn find_breach(&self) -> Option<Breach> {
-        let [one, other] = HOSTS.map(|it| &self.processes[it]);
-        // With a local guard the chain builds one block for a slot. A shared guard may offer a slot to both, until one takes it.
-        let is_local = self.mode(HOSTS[0]) == GuardMode::Local;
-        let are_guarded = HOSTS.iter().all(|&it| self.mode(it).id().is_some());
-        let conflicts =
-            |it: &Header| other.headers.iter().any(|other| other.slot == it.slot && other != it);
-        if is_local {
-            let forgets = |&host: &usize| {
-                let signer = &self.processes[host].node.signer;
-                signer.signed(self.slot).is_some() && self.would_sign(host, self.slot)
-            };
-            return HOSTS.into_iter().find(forgets).map(Breach::SignsTwice);
-        } else if one.headers.iter().any(conflicts) {
-            return Some(Breach::TwoRoots);
-        } else if !are_guarded && !one.open_slots.is_disjoint(&other.open_slots) {
-            return Some(Breach::SharedSlot);
-        } else if HOSTS
-            .iter()
-            .any(|&it| self.processes[it].must_wait && self.would_sign(it, self.slot))
-        {
-            return Some(Breach::SpareSigns);
-        }
-        let well_since = |index: usize| match self.is(index, Health::Well) {
-            true => self.processes[index].well_since,
-            false => Time::NEVER,
-        };
-        let signs_twice = |&host: &usize| {
-            // With told slots, no rule here can help if the only honest witness was away when the host asked.
-            let was_up = self.is(1, Health::Well) && well_since(1) <= well_since(host);
-            let is_parted = self.side.is_some() && host == HOSTS[1];
-            ((was_up && !is_parted) || self.processes[host].node.config.slots_follow_clock)
-                && self.processes[1].headers.iter().any(|header| self.would_sign(host, header.slot))
-        };
-        HOSTS.into_iter().find(signs_twice).map(Breach::SignsTwice)
-    }
-}
-
-struct Search {
-    cast: Cast,
-    modes: [GuardMode; 2],
-    prologue: &'static [Action],
-    actions: &'static [Action],
-    depth: u32,
-}
-
-impl Model for Search {
-    type State = State;
-    type Action = Action;
-
-    fn init_states(&self) -> Vec<State> {
-        let mut states = [true, false].map(|by_clock| State::new(self.cast, self.modes, by_clock));
-        for state in &mut states {
-            self.prologue.iter().for_each(|&action| state.act(action));
-            state.actions_left = Some(self.depth);
-        }
-        states.into()
-    }
-
-    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        actions.extend(self.actions.iter().chain(&[End]).filter(|&&action| state.allows(action)));
-    }
-
-    fn next_state(&self, state: &State, action: Action) -> Option<State> {
-        let mut next = state.clone();
-        next.act(action);
-        next.actions_left = state.actions_left?.checked_sub(1);
-        Some(next)
-    }
-
-    fn properties(&self) -> Vec<Property<Self>> {
-        vec![Property::always("no promise is broken", |_, state: &State| state.breach.is_none())]
-    }
-}
-
-pub fn check_among(
-    cast: Cast,
-    modes: [GuardMode; 2],
-    prologue: &'static [Action],
-    actions: &'static [Action],
-    depth: u32,
-) {
-    let extra = std::env::var("SWELL_MODEL_DEPTH").map_or(0, |it| it.parse().unwrap());
-    let checker = Search { cast, modes, prologue, actions, depth: depth + extra }.checker();
-    let checker = checker.threads(1 + 3 * extra.min(1) as usize);
-    let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
-    if let Some(path) = checker.discoveries().into_values().next() {
-        let State { breach, processes, .. } = path.last_state().clone();
-        let by_clock = processes[0].node.config.slots_follow_clock;
-        panic!("{breach:?} after {:?}, by the clock: {by_clock}", path.into_actions());
-    }
-    println!("depth {}: {} states", depth + extra, checker.unique_state_count());
 }

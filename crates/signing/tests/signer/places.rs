@@ -171,3 +171,14 @@ fn the_grants_of_format_5_keep_their_holders() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "both sign")]
+fn known_issue_perfect_clone_a_host_with_all_the_names_and_the_address_of_a_living_one_waits() {
+    let (mut net, original) = (running(), running());
+    net.restart(0);
+    net.begin(10);
+    net.link(0, 1..4);
+    net.run(0.25);
+    assert!(!(net.signs(10) && original.signs(10)), "both sign");
+}
