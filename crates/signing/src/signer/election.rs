@@ -54,7 +54,8 @@ impl Signer {
         if let Some((process, taken)) = twin.released.filter(|it| !self.claimant.knows(&it.0)) {
             self.claimant.on_release(&Past { released: List(vec![process]), held_in: None, taken });
         }
-        self.grants.update_voters(cx!(self, now, members));
+        let cx = cx!(self, now, members);
+        self.grants.update_voters(cx);
         if !twins::wins(&Presence { rank: self.rank(now, members), ..own }, twin) {
             self.stand_by(now, members, at + STANDBY, twin.rank);
             if self.twins.is_echo_due(now, twin.sent.process) {
