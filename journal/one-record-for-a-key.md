@@ -103,4 +103,4 @@ The last of these is a choice in one respect: every crash could cost 22 s and tw
 
 `paused_together_…` is no impossibility either. The third row under [paused machines](#paused-machines) closes it, was built, and was given up for the reason there.
 
-C127 and the second half of C157 remain with `peers`. A node that cannot rule out its twin grants nothing, and `swell promote` ends that. C158 cannot be mended: format 4 stores no role.
+C127 is gone. The second half of C157 remains with `peers`: a spare grants nothing, and `swell promote` ends that. C158 cannot be mended: format 4 stores no role.

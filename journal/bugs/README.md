@@ -1044,7 +1044,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [C124: an early block cost a clean move later slots](bug-C124-an-early-block-cost-a-move-later-slots.md)
 - [C125: a restart of all its peers cost a key with a spare its slot](bug-C125-a-restart-of-all-peers-cost-a-key-its-slot.md)
 - [C126: the last node to stop lost its slot when its directory moved](bug-C126-the-last-node-to-stop-lost-its-slot.md)
-- [C127: a new host waits beside a validator whose spare has crashed (open)](bug-C127-a-new-host-waits-beside-a-silent-spare.md)
+- [C127: a new host waits beside a validator whose spare has crashed](bug-C127-a-new-host-waits-beside-a-silent-spare.md)
 - [C128: peers that moved after their blocks cost a proposer its slot](bug-C128-moves-left-gaps-in-witnesses.md)
 - [C129: a plain upgrade inferred a long retention, and stalled the drain](bug-C129-a-plain-upgrade-stalls-the-drain.md)
 - [C130: two clean restarts withhold a certified block's header](bug-C130-restarts-withhold-a-header.md)

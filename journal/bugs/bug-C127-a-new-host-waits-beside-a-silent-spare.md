@@ -1,4 +1,4 @@
-# C127: a new host waits beside a validator whose spare has crashed (open)
+# C127: a new host waits beside a validator whose spare has crashed
 
 **Found by** the test of [releases](../the-keys-own-word.md).
 
@@ -8,6 +8,8 @@
 
 **Fix.** Half of the voters are enough if all answer, which mends sets of three. Among four it is open: the old host and the spare may be signing with the absent validator. The wait ends when any of those three returns. [No rule can end it sooner](../handing-over-a-key.md#what-is-left).
 
-**Test.** `a_new_host_takes_over_beside_a_silent_spare_…` in `crates/signing/tests/signer/returns.rs`.
+That ended with [spares that wait](../one-record-for-a-key.md): a validator that has its own key now grants others.
+
+**Test.** `tests/bugs/run C127`.
 
 **Cost.** None.
