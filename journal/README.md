@@ -10,6 +10,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [One ledger, and repair that never ends](ledger-and-repair.md).
 - [What a minority knows](what-a-minority-knows.md): the slot of a pin, and a later validator set.
 - [A ledger of many blocks](a-ledger-of-many-blocks.md).
+- [A shared guard on etcd, and a second guard file](shared-guard.md): the client, a restored etcd, and what both cost.
 - [One signing rule](one-signing-rule.md), which survives backups and spares, and [votes for slots](votes-for-slots.md).
 - [The live path behind a seam](live-path-behind-a-seam.md), and [a core of parts](a-core-of-parts.md).
 

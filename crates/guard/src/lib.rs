@@ -62,7 +62,7 @@ pub trait SharedGuard: Send + Sync + 'static {
 pub struct SlotClaim {
     /// The slot.
     pub slot: Slot,
-    /// The BLAKE3 hash of the block's bytes.
+    /// A hash of the block's bytes.
     pub block: [u8; 32],
     /// Lets the record see that it has lost a claim.
     pub last_signed: Option<LastSigned>,

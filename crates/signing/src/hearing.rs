@@ -9,6 +9,9 @@ use swell_types::{PeerId, Time};
 /// A quorum counts as heard for this long, since a loaded link can look silent for a moment.
 const GRACE: Duration = Duration::from_millis(1500);
 
+/// A process that has no links may need this long to dial a quorum, if many validators are down.
+const DIALLING_TIME: Duration = Duration::from_secs(15);
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Hearing {
     /// The validators whose links answer.
@@ -36,6 +39,13 @@ impl Hearing {
             self.quorum_at = Some(now);
         }
         self.any_at.replace(now).map_or(Duration::ZERO, |at| now - at)
+    }
+
+    /// True if some peer is heard, and a process that began to dial at `began_at` may yet reach its first quorum.
+    pub fn is_dialling(&self, now: Time, began_at: Time) -> bool {
+        self.any_at.is_some_and(|at| now - at < GRACE)
+            && self.quorum_at < Some(began_at)
+            && now - began_at < DIALLING_TIME
     }
 
     pub fn has_quorum(&self, now: Time) -> bool {

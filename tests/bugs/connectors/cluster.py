@@ -97,6 +97,8 @@ class Cluster:
 
     def wipe(self, node):
         shutil.rmtree(self.homes[node] / "data")
+        for path in self.homes[node].glob("signed-*"):
+            path.unlink()
 
     def client(self, node, **options):
         return Swell(f"127.0.0.1:{PORT + node}", self.homes[node] / "token", **options)

@@ -13,6 +13,7 @@ import json
 import shutil
 import signal
 import time
+from pathlib import Path
 
 from net import CONTROL, Net, main
 
@@ -57,6 +58,8 @@ def shows():
         print("validator 1 has all nine blocks")
         net.kill(0)
         shutil.rmtree(f"{net.home[0]}/data")
+        for path in Path(net.home[0]).glob("signed-*"):
+            path.unlink()
         net.p[2].send_signal(signal.SIGSTOP)
         net.start(0)
         net.ready([0], "/healthz")

@@ -104,6 +104,9 @@ class Network:
 
     def wipe(self, node):
         shutil.rmtree(f"{self.homes[node]}/data")
+        for name in os.listdir(self.homes[node]):
+            if name.startswith("signed-"):
+                os.remove(f"{self.homes[node]}/{name}")
 
     def log(self, node):
         return open(f"{self.homes[node]}/log").read()

@@ -5,7 +5,8 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 use std::time::Duration;
 
-use bytes::Bytes;
+use rayon::ThreadPool;
+use rayon::prelude::*;
 use swell_guard::{
     GuardFault, GuardId, GuardPoll, GuardRefusal, GuardState, LastSigned, SharedGuard, SlotClaim,
 };
@@ -33,6 +34,16 @@ const RELEASE_PATIENCE: Duration = Duration::from_millis(500);
 const PRUNE_GAP: Duration = Duration::from_secs(10);
 /// So many slots' offers are remembered, which is more than can be on time at once.
 const MAX_OFFERS: usize = 1024;
+
+/// A block is hashed in parts of this length, so that all coding threads can help.
+const HASHED_PART_BYTES: usize = 256 << 10;
+
+/// What stands for a block in the shared guard: the hash of its parts' hashes.
+pub fn hash_block(coding: &ThreadPool, block: &[u8]) -> [u8; 32] {
+    let parts = block.par_chunks(HASHED_PART_BYTES).map(|part| blake3::hash(part).into());
+    let hashes: Vec<[u8; 32]> = coding.install(|| parts.collect());
+    blake3::hash(hashes.as_flattened()).into()
+}
 
 /// The node's end of the guard's thread.
 pub struct SharedLink {
@@ -106,14 +117,11 @@ impl SharedLink {
         Ok(self.inner.check(slot, Instant::now() + PATIENCE).await?)
     }
 
-    /// Has the guard give `slot` to this block.
-    pub async fn claim(&self, slot: Slot, block: Bytes) -> Result<(), Error> {
+    /// Has the guard give `slot` to the block with this [hash](hash_block).
+    pub async fn claim(&self, slot: Slot, block: [u8; 32]) -> Result<(), Error> {
         let inner = self.inner.clone();
-        let claim = self.runtime.spawn(async move {
-            let hash = tokio::task::spawn_blocking(move || blake3::hash(&block));
-            Some(inner.claim(slot, hash.await.ok()?.into()).await)
-        });
-        Ok(claim.await.ok().flatten().ok_or(Error::Stopped)??)
+        let claim = self.runtime.spawn(async move { inner.claim(slot, block).await });
+        Ok(claim.await.map_err(|_| Error::Stopped)??)
     }
 
     /// Notes the first claim in the data directory. If that fails, the next call tries again.

@@ -3,7 +3,6 @@
 use std::io;
 use std::time::Duration;
 
-use bytes::Bytes;
 use swell_codec::Root;
 use swell_guard::GuardFault;
 use swell_protocol::Slot;
@@ -48,8 +47,8 @@ impl<'a> Permission<'a> {
         .await
     }
 
-    /// Has the shared guard give the slot to the block, if there is such a guard.
-    pub async fn claim(&self, block: impl Future<Output = Option<Bytes>>) -> Result<(), Error> {
+    /// Has the shared guard give the slot to the block with this hash, if there is such a guard.
+    pub async fn claim(&self, block: impl Future<Output = Option<[u8; 32]>>) -> Result<(), Error> {
         let shared = self.node.0.guards.shared.as_ref().filter(|_| !self.is_signed);
         let Some(shared) = shared else { return Ok(()) };
         let (block, began) = (block.await.ok_or(Error::Stopped)?, Instant::now());

@@ -16,6 +16,7 @@ use super::permission::Permission;
 use super::upload::{Block, Encode};
 use crate::driver::{Driver, SharedStock};
 use crate::error::Error;
+use crate::guards::hash_block;
 use crate::items::Hint;
 use crate::publication::Publication;
 
@@ -69,10 +70,14 @@ impl Node {
         encode: impl FnOnce(&ThreadPool, &SharedStock, Bytes, Encode) -> Encoding + Send + 'static,
     ) -> Result<(Permit, Encoded, Hint), Error> {
         let (coding, stock) = (self.0.coding.clone(), self.0.stock.clone());
-        let (whole, bytes) = oneshot::channel();
+        let (hashed, hash) = oneshot::channel();
+        let needs_hash = self.0.guards.shared.is_some();
         let job = move || {
             let (block, job) = block.into_job();
-            whole.send(block.clone()).ok();
+            // It goes first, so that the guard answers while the block is encoded.
+            if needs_hash {
+                hashed.send(hash_block(&coding, &block)).ok();
+            }
             encode(&coding, &stock, block, job)
         };
         let encoding = async {
@@ -80,7 +85,7 @@ impl Node {
             let (encoded, hint) = run_blocking(&permit, job).await??;
             Ok((permit, encoded, hint))
         };
-        let claim = permission.claim(async { bytes.await.ok() });
+        let claim = permission.claim(async { hash.await.ok() });
         Ok(tokio::try_join!(permission.reserve(false), claim, encoding)?.2)
     }
 

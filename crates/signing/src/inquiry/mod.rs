@@ -18,7 +18,7 @@ mod answer;
 mod gap;
 mod questions;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -190,11 +190,6 @@ impl Inquiry {
     /// True if the answers so far show that this key may have signed `slot`.
     pub fn shows(&self, slot: Slot, members: &Membership) -> bool {
         members.epoch_of(slot).is_some_and(|epoch| self.is_shown_credibly(slot, epoch, members))
-    }
-
-    /// The validators that have answered.
-    pub fn answered(&self) -> BTreeSet<PeerId> {
-        self.answers.keys().copied().collect()
     }
 
     /// One witness is believed for a retention before a span's last header. A liar could pair an old header

@@ -87,9 +87,7 @@ impl Signer {
         let is_allowed = match self.arbiter() {
             Arbiter::Peers if is_signed => inquiry.is_some_and(Inquiry::is_over),
             Arbiter::Peers => inquiry.is_some_and(|it| self.is_free(now, it, members, slot)),
-            Arbiter::Guard(_) => {
-                self.has_asked(now, members) && (is_signed || !self.is_used(members, slot))
-            }
+            Arbiter::Guard(_) => self.has_asked(now) && (is_signed || !self.is_used(members, slot)),
             Arbiter::Chain => matches!(self.state, State::Inquiring(_)),
         };
         let Standing { is_behind, is_outvoted, .. } = self.standing;
@@ -113,12 +111,9 @@ impl Signer {
     }
 
     /// True once a process with a shared guard has the evidence that it waits for. That only backs the guard up, as after
-    /// a restore, so it is not worth a wait for the validators that are down.
-    fn has_asked(&self, now: Time, members: &Membership) -> bool {
-        self.inquiry(now).is_some_and(|it| {
-            let is_sampled = self.grants.is_sampled(members.slot(), members);
-            it.is_over() || (!is_sampled && self.grants.could_be_quorum(&it.answered(), members))
-        })
+    /// a restore, so one answer will do. To dial a quorum would take longer than a takeover may.
+    fn has_asked(&self, now: Time) -> bool {
+        self.inquiry(now).is_some_and(|it| it.is_over() || it.has_answers())
     }
 
     /// True if a slot has a block, or another process may have signed one that no peer has shown.
@@ -201,7 +196,7 @@ impl Signer {
         self.bar(now).or_else(|| {
             let cause = of_lease.or_else(|| match self.arbiter() {
                 Arbiter::Peers => self.hindrance_by_peers(now, members),
-                Arbiter::Guard(_) => (!self.has_asked(now, members)).then_some(Hindrance::Asking),
+                Arbiter::Guard(_) => (!self.has_asked(now)).then_some(Hindrance::Asking),
                 Arbiter::Chain => None,
             })?;
             let is_clear = cause == Hindrance::GuardUnreachable || self.hears_quorum(now, members);
@@ -235,7 +230,9 @@ impl Signer {
     /// True if this process should take or renew its shared guard's lease. One that stands by hears peers too.
     pub fn wants_lease(&self, now: Time, members: &Membership) -> bool {
         match self.state {
-            State::Inquiring(_) => self.hears_quorum(now, members),
+            State::Inquiring(ref it) => {
+                self.hears_quorum(now, members) || self.hearing.is_dialling(now, it.began_at())
+            }
             State::Standby { .. } => true,
             State::Stopping { .. } | State::Follower => false,
         }

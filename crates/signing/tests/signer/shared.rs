@@ -172,6 +172,20 @@ fn with_the_guard_out_of_reach_whoever_has_the_links_keeps_them() {
 }
 
 #[test]
+fn a_new_host_has_the_lease_and_signs_while_it_dials_a_quorum_but_not_for_long_without_one() {
+    let (mut net, enrolment) = guarded(0, 10, true);
+    net.move_key();
+    net.link(0, 1..2);
+    net.run(1.0);
+    assert!(net.nodes[0].signer.wants_lease(net.now, &net.nodes[0].members));
+    net.nodes[0].lease(net.now, enrolment, Some(2));
+    net.begin(20);
+    assert!(net.signs(20));
+    net.run(20.0);
+    assert!(!net.nodes[0].signer.wants_lease(net.now, &net.nodes[0].members));
+}
+
+#[test]
 fn a_process_that_hears_no_quorum_lets_its_lease_go_and_says_why() {
     for mode in [SHARED, GuardMode::Peers] {
         let mut net = if mode == SHARED { guarded(0, 4, true).0 } else { spares::mesh() };

@@ -1,0 +1,194 @@
+"""With etcd as its guard a key signs each slot once, whatever befalls its processes or etcd."""
+
+import itertools
+import random
+import threading
+import time
+
+import pytest
+
+from regressions.signing.guarded import guarded, seconds_until_certified, signing, standing_by
+from rig import background, block, happens, in_parallel, require, until
+
+pytestmark = pytest.mark.second_signature
+
+CLOCK = ("--slot-ms", 250)
+
+
+@pytest.mark.parametrize(("count", "offline"), [(4, 0), (10, 3), (20, 6)])
+@pytest.mark.parametrize("successor", ["spare", "new_host"])
+def test_a_crashed_node_is_replaced_within_five_seconds(network, successor, count, offline):
+    net, _ = guarded(network, count, *CLOCK)
+    heir = net.add_spare(net[0])
+    if successor == "spare":
+        standing_by(heir)
+    for node in net[count - offline :]:
+        node.kill()
+    require(seconds_until_certified(net, net[0], time.monotonic()) < 30)
+    began = time.monotonic()
+    net[0].kill()
+    if successor == "new_host":
+        heir.start()
+    took = seconds_until_certified(net, heir, began)
+    print(f"the {successor} had a block certified {took:.2f} s after the crash")
+    assert took < 5
+
+
+def test_a_clean_stop_hands_the_lease_over_at_once(network):
+    net, _ = guarded(network, 4, *CLOCK)
+    spare = standing_by(net.add_spare(net[0]))
+    assert not signing(spare)["needs_promotion"] and spare.swell("promote").returncode == 1
+    net[0].stop()
+    assert seconds_until_certified(net, spare, time.monotonic()) < 2.5
+
+
+@pytest.mark.parametrize("is_stream", [False, True], ids=["block", "open_stream"])
+def test_a_paused_machine_refuses_the_slot_that_its_clone_has_signed(network, is_stream):
+    """The original's clocks stand still, so it still has its lease and its evidence when it wakes.
+    It hears no peer then. Only etcd can tell it of the clone's block."""
+    net, _ = guarded(network)
+    original = net[0]
+    original.publish(1, block())
+    net.advance(2)
+    clone = net.add_clone(original)
+    if is_stream:
+        stream = original.open_stream(2).write(block(300_000))
+        require(net[1].read_stream(2, timeout_ms=1500).body, "no slice has come")
+    with original.clock.machine_paused():
+        clone.start().advance(2)
+        require(clone.insist(2, block(), 20), "the clone does not sign")
+        net.links.cut([original])
+    second = stream.finish() if is_stream else original.offer(2, block())
+    assert not second
+
+
+def test_a_clone_of_an_open_stream_leaves_the_slot_to_its_original(network):
+    net, _ = guarded(network)
+    original = net[0]
+    stream = original.open_stream(1).write(block(300_000))
+    require(net[1].read_stream(1, timeout_ms=1500).body, "no slice has come")
+    clone = net.add_clone(original)
+    clone.start().advance(1)
+    replies = in_parallel(lambda call: call(), [stream.finish, lambda: clone.offer(1, block())])
+    assert [bool(reply) for reply in replies] == [True, False]
+
+
+def test_a_restored_node_refuses_what_no_peer_has_seen(network):
+    net, _ = guarded(network)
+    node, data = net[0], block()
+    backup = node.disk.back_up()
+    with net.links.cut([node]):
+        root = node.publish(1, data, wait=None)
+        node.kill()
+    node.disk.restore(backup)
+    node.start().advance(1)
+    assert "given slot 1 to another block" in node.wait_ready().offer(1, block())["message"]
+    assert node.offer(1, data).root == root
+
+
+def test_a_node_that_is_cut_off_from_etcd_skips_its_turns_and_does_all_else(network):
+    net, etcd = guarded(network)
+    net.give(net.epoch(3, net, schedule=[1]))
+    node, data = net[0], block()
+    etcd.cut([node])
+    first = node.offer(1, data)
+    assert first.error == "guard_unavailable" and first.seconds < 6
+    assert "out of reach" in first["message"] and "out of reach" in signing(node)["guard_fault"]
+    assert node.open_stream(2).write(data).finish().error == "guard_unavailable"
+    etcd.heal()
+    until(lambda: not signing(node)["guard_fault"], 10, "etcd is not back")
+    assert node.offer(1, block()).error == "already_signed" and node.offer(1, data)
+
+    etcd.cut([node])
+    net[3].kill()
+    for slot in (3, 4):
+        node.restart()
+        net.advance(slot)
+        data = block(200_000)
+        # Without node 0's receipt there is no certificate.
+        reply = net[1].insist(slot, data, 20, wait="dispersed")
+        assert reply and node.get(reply.root) == data
+
+
+@pytest.mark.parametrize("fault", ["hang", "kill", "isolate"])
+def test_one_member_of_etcd_costs_no_turn(network, fault):
+    net, etcd = guarded(network)
+    slots = itertools.count(1)
+    for member in etcd.members:
+        is_leader = member is etcd.leader()
+        etcd.isolate(member) if fault == "isolate" else getattr(member, fault)()
+        for _ in range(3):
+            net.advance(slot := next(slots))
+            reply = net[0].offer(slot, block())
+            assert reply and (is_leader or reply.seconds < 1), (member.name, is_leader, reply)
+        {"hang": member.resume, "kill": member.start, "isolate": etcd.heal}[fault]()
+        until(
+            lambda it=member: not etcd.ctl("get", "a", member=it).returncode, 20, "it is not back"
+        )
+        time.sleep(2)
+
+
+def test_the_side_of_a_partition_that_has_most_of_etcd_signs(network):
+    net, etcd = guarded(network, 7)
+    active, spare = net[0], standing_by(net.add_spare(net[0]), 1)
+    minority = etcd.leader()
+    etcd.isolate(minority)
+    etcd.cut([active], [member for member in etcd.members if member is not minority])
+    etcd.cut([spare], [minority])
+    net.links.partition([active, net[1]], [spare, *net[2:]])
+    assert not active.offer(1, block())
+    net.advance(2)
+    assert spare.insist(2, block(), 20) and not active.offer(2, block())
+
+
+@pytest.mark.seconds(70)
+def test_three_processes_of_a_key_race_for_every_slot_through_faults(network):
+    net, etcd = guarded(network, 4, *CLOCK)
+    twins = [net[0], *(net.add_spare(net[0]) for _ in range(2))]
+    for twin in twins[1:]:
+        twin.clock.virtualize()
+        standing_by(twin)
+    draw, is_over, signed = random.Random(1), threading.Event(), {}
+
+    def offer(twin, slot):
+        if root := twin.offer(slot, block(), seconds=8).root:
+            signed.setdefault(slot, set()).add(root)
+
+    def race():
+        while not is_over.wait(net.slot_s):
+            offers.extend(background(offer, twin, net.slot()) for twin in twins)
+
+    def roll_back(twin):
+        snapshot = twin.disk.snapshot()
+        time.sleep(1)
+        twin.kill()
+        twin.disk.roll_back(snapshot)
+        twin.start()
+
+    def split(twin):
+        net.links.partition([twin, net[1]], [*(it for it in twins if it is not twin), *net[2:]])
+
+    def pause(twin):
+        with twin.paused():
+            time.sleep(4)
+
+    faults = [
+        lambda twin: etcd.cut([twin]),
+        split,
+        lambda _: etcd.isolate(etcd.leader()),
+        roll_back,
+        pause,
+    ]
+    offers, racing = [], background(race)
+    for fault in draw.sample(faults * 2, 10):
+        fault(next((it for it in twins if signing(it)["role"] == "active"), twins[0]))
+        time.sleep(4)
+        etcd.heal()
+        net.links.heal()
+    healed_in = net.slot()
+    recovers = happens(lambda: max(signed, default=0) > healed_in + 8, 20)
+    is_over.set()
+    for call in [racing, *offers]:
+        call.result()
+    assert not {slot: roots for slot, roots in signed.items() if len(roots) > 1}
+    assert recovers and len(signed) > 40
