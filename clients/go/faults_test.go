@@ -152,6 +152,31 @@ func TestAFailedStreamLeavesItsBufferAloneOnceItHasReturned(t *testing.T) {
 	}
 }
 
+// preempted is a source in memory whose thread loses the CPU just after its stream has been cancelled.
+type preempted struct {
+	cancel func()
+	reads  *atomic.Int32
+}
+
+func (p preempted) Read(buffer []byte) (int, error) {
+	p.cancel()
+	time.Sleep(lastRead / 25)
+	p.reads.Add(1)
+	return len(buffer), nil
+}
+
+func TestAFailedStreamWaitsForAReadThatDoesNotBlock(t *testing.T) {
+	client := serve(t, func(_ http.ResponseWriter, r *http.Request) { io.Copy(io.Discard, r.Body) })
+	ctx, cancel := context.WithCancel(t.Context())
+	var reads atomic.Int32
+	client.Stream(ctx, 1, preempted{cancel, &reads}, 0)
+	atReturn := reads.Load()
+	time.Sleep(lastRead / 2)
+	if atReturn == 0 || reads.Load() != atReturn {
+		t.Fatalf("%d reads had ended at the return, and %d later", atReturn, reads.Load())
+	}
+}
+
 // cancelling is a source that ends just after it has cancelled its stream.
 type cancelling func()
 

@@ -13,11 +13,16 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // grace is how long a node may be silent beyond the wait that it was asked for.
 const grace = 30 * time.Second
+
+// lastRead is how long a stream that has failed waits for a Read of its source. One that does not block ends
+// within that, even on a busy machine.
+const lastRead = 250 * time.Millisecond
 
 var errSilent = errors.New("the node has stopped answering")
 
@@ -33,8 +38,8 @@ type StreamEnd struct {
 
 // Stream publishes the block that it reads, and sends each part on as it comes. With a wait above zero it
 // returns once the block is dispersed. This call is never repeated: after an error, the slot may have no block.
-// It reads nothing before it has reached the node, and closes a block that is an [io.Closer]. After an error, one Read
-// of a block that is not in memory, and its Close, may still be under way.
+// It reads nothing before it has reached the node, and closes a block that is an [io.Closer]. After an error it begins
+// no further Read. Only one that has blocked for a quarter of a second, and the Close, may still be under way.
 func (c *Client) Stream(ctx context.Context, slot uint64, block io.Reader, wait time.Duration) (answer Published, err error) {
 	address := fmt.Sprintf("%s/v1/slots/%d/stream", c.url, slot)
 	if wait > 0 {
@@ -60,24 +65,30 @@ func (c *Client) Stream(ctx context.Context, slot uint64, block io.Reader, wait 
 		length = int64(block.(interface{ Len() int }).Len())
 	}
 	var once sync.Once
+	source := &gatedReader{reader: block}
 	copied := make(chan struct{})
 	caller := ctx
 	start := func() {
 		once.Do(func() {
 			go func() {
 				defer close(copied)
-				// A WriteTo would move the block's offset after a write has failed.
-				_, err := io.Copy(feed, struct{ io.Reader }{block})
+				_, err := io.Copy(feed, source)
 				// The end of a source that was cancelled would have the node sign half a block.
 				feed.CloseWithError(cmp.Or(err, caller.Err()))
 			}()
 		})
 	}
 	defer func() {
+		source.shut.Store(true)
 		body.Close()
 		once.Do(func() { close(copied) })
-		if length > 0 {
-			<-copied // A block in memory never makes a Read wait.
+		var limit <-chan time.Time // A block that is known to be in memory never makes a Read wait.
+		if length == 0 {
+			limit = time.After(lastRead)
+		}
+		select {
+		case <-copied:
+		case <-limit:
 		}
 	}()
 	ctx, cancel := context.WithCancel(ctx)
@@ -100,6 +111,20 @@ func (c *Client) Stream(ctx context.Context, slot uint64, block io.Reader, wait 
 	defer response.Body.Close()
 	err = json.NewDecoder(response.Body).Decode(&answer)
 	return answer, err
+}
+
+// gatedReader begins no Read once it is shut, since the caller may then reuse its source. It also hides a WriteTo,
+// which would move the source's offset after a write has failed.
+type gatedReader struct {
+	reader io.Reader
+	shut   atomic.Bool
+}
+
+func (g *gatedReader) Read(buffer []byte) (int, error) {
+	if g.shut.Load() {
+		return 0, io.ErrClosedPipe
+	}
+	return g.reader.Read(buffer)
 }
 
 // lazyPipe starts its writer at the first Read.

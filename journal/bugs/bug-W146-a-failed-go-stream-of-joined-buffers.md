@@ -6,8 +6,9 @@
 
 **Cause.** `WriteTo` moves the offset after its write has failed.
 
-**Fix.** The block is only ever read. Only a `Read` that is under way can outlast the call.
+**Fix.** The block is only ever read. That left a race, which showed once in 1,639 tries on a loaded machine: a `Read` could begin, or end, just after the call had returned.
+Now none begins after a failure, and the call waits up to 250 ms for one that is under way. Go cannot interrupt a `Read`, so one that blocks for longer still outlasts the call.
 
-**Tests.** Its script.
+**Tests.** Its script, and `TestAFailedStreamWaitsForAReadThatDoesNotBlock`.
 
-**Cost.** One more copy.
+**Cost.** One more copy. A stream whose source is blocked fails 250 ms later.
