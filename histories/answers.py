@@ -11,6 +11,8 @@ from world import Node, set_of
 NEWS_SECONDS = 3
 # A node that a fault has kept from a header has this long to get it afterwards.
 MEND_SECONDS = 12
+# A node notices a cut within this time, and says "ask again" from then on.
+NOTICE_SECONDS = 6
 # After this long, a node with a current disk may be ready without the blocks of its downtime.
 DOWNTIME_SECONDS = 15
 
@@ -23,11 +25,24 @@ class Checker(streams.Checker):
         # For each slot: its certified blocks, with when each was first certified, and by whom.
         self.certified: dict[int, dict[str, tuple[float, list[int]]]] = {}
         self.launched_at: dict[int, float] = {}
+        # For each fault of links, by its name and start: that start, its end, and the dropped pairs.
+        self.link_faults: dict[tuple[int, float], tuple[float, float, list[list[int]]]] = {}
 
     # What has happened.
 
     def on_launch(self, record: Record, _: Node) -> None:
         self.launched_at[record["node"]] = record["t"]
+
+    def on_links_change(self, record: Record, node: None) -> None:
+        super().on_links_change(record, node)
+        if record["pairs"]:
+            self.link_faults[record["name"], record["t"]] = record["t"], math.inf, record["pairs"]
+
+    def on_links_changed(self, record: Record, node: None) -> None:
+        super().on_links_changed(record, node)
+        for key, (began, ended, pairs) in self.link_faults.items() if record["is_mended"] else ():
+            if key[0] == record["name"]:
+                self.link_faults[key] = began, min(ended, record["t"]), pairs
 
     def is_shaken(self, number: int) -> bool:
         """True if the node was stopped, paused or cut off in the last ten seconds."""
@@ -75,16 +90,35 @@ class Checker(streams.Checker):
     def has_heard_signer(self, record: Record, slot: int, block: str) -> bool:
         number, (when, signers) = record["node"], self.certified[slot][block]
         since, left = max(when - 1, record["t0"] - MEND_SECONDS), self.signers_left(slot, block)
-        if self.is_follower(number):
-            return not any(map(self.is_shaken, range(len(self.nodes))))
+        # A node answers until it has noticed a cut, or has had the header by another link.
+        path = self.upstream_of(number)
+        senders = {*signers, self.proposers[slot], *path}
+        for began, ended, pairs in self.link_faults.values():
+            is_recent = began < when + NEWS_SECONDS and ended > when - 1
+            is_recent &= record["t0"] < max(began, when) + NOTICE_SECONDS
+            if is_recent and any(one in senders and other in path for one, other in pairs):
+                return False
         reached = [it for it in left if self.was_within_reach(number, it, since)]
         node, validators = self.nodes[number], set_of(self.sets, slot)
         if validators["turns"] == "named" and (record["run"], slot) not in node.named:
             # It takes over a third of the stake to vouch for the header.
             return reached == signers
-        # A start or a pause is no excuse while every quorum that the node reads has a signer.
-        is_in_quorum = left == signers and validators is self.sets[-1]
-        return any(is_in_quorum or self.was_within_reach(it, number, since) for it in reached)
+        if left == signers and validators is set_of(self.sets, self.last_slot()):
+            # The node has had the header live, or every quorum that it has read since has a signer.
+            return True
+        return any(self.was_within_reach(it, number, since) for it in reached)
+
+    def last_slot(self) -> int:
+        return int(self.height_at(self.now) * self.rounds)
+
+    def upstream_of(self, number: int) -> set[int]:
+        """The node itself, and those through which it gets blocks if it is a follower."""
+        found, due = set(), [number]
+        while due:
+            found.add(it := due.pop())
+            if self.is_follower(it):
+                due += {*self.network["upstreams"][it - self.network["validators"]]} - found
+        return found
 
     def deny(self, record: Record, kind: str, slot: int, *facts: str | None) -> None:
         """Fails a node that has denied a certified block, with the facts that hint at a cause."""

@@ -546,7 +546,11 @@ class Model(World):
                     height = min(height, max(told, default=0) // self.rounds)
             # The bytes may be on their way again, for a slot that the client has yet to hear of.
             latest = max([record["slot"], *+self.unrefused[block]])
-            if height > latest // self.rounds + self.retention + 40:
+            # A block that another node still has may be arriving, and is then not expired.
+            others = range(len(self.nodes))
+            may_arrive = any(self.debts_of(it, block, record["t0"]) for it in others)
+            may_arrive |= 0 < record["timeout"] < 1000 and any(it.stops for it in self.nodes)
+            if height > latest // self.rounds + self.retention + 40 and not may_arrive:
                 self.fail(record, "an expired block is called missing")
 
     # What a calm network owes.

@@ -92,7 +92,9 @@ DEAF = [
     note("links_changed", name=1, is_mended=False),
     *start(3),
 ]
-CUT = DEAF[:2]
+# Validator 3 is cut off while a block is certified in slot 12.
+CUT = [*DEAF[:2], *begin(12), *publish(12, BLOCK, ROOT), *[note("calm")] * 4]
+IN_CUT = {**LIST, **UNHEARD, "slot": 12}
 NOBODY = {"proposers": [], "unheard": []}
 DRAIN = call("drain", 3)
 DRAINED = [DRAIN, call("drain_state", 3, draining=True, safe_to_wipe=True), *wipe(3)]
@@ -107,8 +109,10 @@ GIVEN = [*(call("give", node, slot=12, status=204) for node in (1, 2)), *[note("
 CASES = [
     ("a list lacks a certified block", [LIST], UNHEARD),
     ("a list lacks a certified block", [*wipe(3), LIST], UNHEARD),
-    ("a list says that a proposer had no block", [*CUT, {**LIST, **UNHEARD}], {"unheard": []}),
-    ("a list says that a proposer had no block", [*CUT, {**LIST, **UNHEARD}], NOBODY),
+    ("a list lacks a certified block", [*CUT, LIST], UNHEARD),
+    ("a list lacks a certified block", [*CUT, *CUT[-3:], {**IN_CUT, **AGAIN}], {"status": 200}),
+    ("a list says that a proposer had no block", [*CUT, IN_CUT], {"unheard": []}),
+    ("a list says that a proposer had no block", [*CUT, IN_CUT], NOBODY),
     ("a get that names no slot says expired", [*begin(200), get(3, **MISSING)], EXPIRED),
     ("a list has a block that nobody published there", [LIST], {"listed": [[1, "bb"]]}),
     ("a list calls an honest proposer an equivocator", [*wipe(1), LIST], {"equivocated": True}),
