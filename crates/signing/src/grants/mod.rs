@@ -220,13 +220,14 @@ impl Grants {
         }
     }
 
-    /// Takes a voter's confirmation. An anchor whose clock shows a pause is an anchor no longer.
-    pub fn on_confirmed(&mut self, cx: &Cx, peer: PeerId, slot: Slot, millis: u64) {
+    /// Takes a voter's confirmation, and says whether it was asked for. An anchor whose clock shows a pause is an anchor no longer.
+    pub fn on_confirmed(&mut self, cx: &Cx, peer: PeerId, slot: Slot, millis: u64) -> bool {
         let is_steady = self.confirmations.on_answer(cx.now, peer, slot, millis);
-        if !is_steady && self.is_sampled(slot, cx.members) {
+        if is_steady == Some(false) && self.is_sampled(slot, cx.members) {
             self.confirmations.forget(peer);
             self.on_withdrawn(peer);
         }
+        is_steady.is_some()
     }
 
     /// True once, when a process in a large set with told slots has lost its last anchor. Its grants are then void.
@@ -468,6 +469,7 @@ impl Grants {
             && !members.follows_clock()
             && self.are_held(now, slot, members)
             && self.leave_free(slot, false, members)
+            && self.is_unpaused(now, slot, members)
         {
             cx.claimant.on_holding(slot);
         }

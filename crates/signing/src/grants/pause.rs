@@ -105,10 +105,10 @@ impl Confirmations {
         is_due
     }
 
-    /// Takes an answer if it was asked for. Gives false if the voter's clock shows a pause.
-    pub fn on_answer(&mut self, now: Time, peer: PeerId, slot: Slot, millis: u64) -> bool {
+    /// Takes an answer if it was asked for, and says whether the voter's clock has kept step with this process's.
+    pub fn on_answer(&mut self, now: Time, peer: PeerId, slot: Slot, millis: u64) -> Option<bool> {
         if self.asked.get(&peer) != Some(&slot) {
-            return true;
+            return None;
         }
         self.asked.remove(&peer);
         self.confirmed.insert(peer, (slot, now));
@@ -118,7 +118,7 @@ impl Confirmations {
         if !is_steady {
             (*first, self.paused_at) = (reading, Some(now));
         }
-        is_steady
+        Some(is_steady)
     }
 
     pub fn forget(&mut self, peer: PeerId) {

@@ -153,3 +153,26 @@ fn in_a_large_set_a_process_replaces_its_anchors_as_its_links_change() {
         assert!(net.signs(net.slot), "{first}");
     }
 }
+
+/// Voters take a process that has had the key in a slot to know of every grant that had ended by then.
+#[test]
+fn a_paused_process_does_not_claim_to_have_had_the_key_in_the_slot_in_which_it_resumes() {
+    let mut net = grants::running();
+    let (paused, paused_at) = (net.nodes[0].clone(), net.now);
+    net.move_key();
+    net.link(0, 1..4);
+    net.run(30.0);
+    net.begin(15);
+    assert!(net.signs(16));
+    net.wipe(0);
+    net.nodes[0] = paused;
+    let Node { signer, members, .. } = &mut net.nodes[0];
+    members.begin_slot(paused_at, 17);
+    signer.on_chain(paused_at, members);
+    signer.on_report(paused_at, members, &Report::Tick(Links::default()));
+    unlink(&mut net, 1..4);
+    net.begin(17);
+    net.link(0, 1..4);
+    net.run(30.0);
+    assert!(!net.signs(16), "its successor could sign that slot");
+}
