@@ -118,6 +118,8 @@ class Network:
         for v in victims:
             if v in wiped:
                 shutil.rmtree(self.homes[v] / "data")
+                for second_guard in self.homes[v].glob("signed-*"):
+                    second_guard.unlink()
             self.outages.append((v, down_at, time.monotonic()))
             self.processes[v] = self.start(v)
         certified = [it for it in self.blocks if it.certified_at < down_at]

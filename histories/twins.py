@@ -96,6 +96,7 @@ class Player(Drainer):
         home, number = f"{node.home}-twin", TWIN + node.number
         shutil.rmtree(f"{home}/data", ignore_errors=True)
         shutil.copytree(f"{node.home}-init", home, dirs_exist_ok=True)
+        subprocess.run("rm -f signed-*", shell=True, cwd=home, check=True)
         copy = ["cp", "-rT", f"{node.home}/{disk}", f"{home}/data"]
         subprocess.run(copy, stderr=subprocess.DEVNULL, check=False)
         flags = [str(flag).replace(node.home, home) for flag in node.flags]

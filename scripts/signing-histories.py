@@ -136,6 +136,10 @@ class History:
             host.post("/v1/promote", b"")
             return
         host.stop(signal.SIGTERM if kind == "stop" else signal.SIGKILL)
+        # The second guard file would refuse by itself, and hide a fault in what peers remember.
+        if kind in ("empty", "restore", "copy"):
+            for second_guard in host.home.glob("signed-*"):
+                second_guard.unlink()
         if kind == "empty":
             shutil.rmtree(host.data, ignore_errors=True)
         elif kind == "snapshot":

@@ -144,6 +144,8 @@ class Faults:
             await self.net.stop(host)
             blocks = list(self.chain.certified)
             await asyncio.to_thread(change)
+            for second_guard in host.home.glob("signed-*"):
+                second_guard.unlink()
             host.disk, host.debts = host.disk + 1, []
             self.net.record.add("disk", host=host.index, disk=host.disk, what=what)
             await asyncio.sleep(away_s)

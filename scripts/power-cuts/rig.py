@@ -89,6 +89,8 @@ class Net:
 
     def start(self, v, before=(), env=None, must=True):
         """Says whether the node came up."""
+        # The second guard file is not on the drive, so it would hide a guard that a cut has lost.
+        subprocess.run("rm -f signed-*", shell=True, cwd=self.home[v], check=True)
         words = [*before, SWELL, "run", "--config", f"{self.home[v]}/config.toml", "--data-dir", self.data[v]]
         with open(f"{self.home[v]}/log", "a") as log:
             process = subprocess.Popen(words, stderr=log, env={**os.environ, **(env or {})}, start_new_session=True)

@@ -188,6 +188,9 @@ class Network:
 
     def wipe(self, node):
         shutil.rmtree(self.disk(node))
+        for name in os.listdir(self.homes[node]):
+            if name.startswith("signed-"):
+                os.remove(f"{self.homes[node]}/{name}")
 
     def log(self, node):
         return open(f"{self.homes[node]}/log").read()

@@ -76,6 +76,8 @@ class Host:
 
     def wipe(self):
         shutil.rmtree(self.home / "data")
+        for second_guard in self.home.glob("signed-*"):
+            second_guard.unlink()
 
     async def open(self, method, path, body=b"", more=""):
         reader, writer = await asyncio.open_unix_connection(str(self.home / "api"))

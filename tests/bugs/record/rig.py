@@ -227,6 +227,8 @@ class Rig:
 
     def wipe(self, host):
         shutil.rmtree(host.data, ignore_errors=True)
+        for second_guard in host.data.parent.glob("signed-*"):
+            second_guard.unlink()
         host.disk += 1
 
     def drop(self, add=(), remove=()):

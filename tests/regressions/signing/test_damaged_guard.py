@@ -74,8 +74,8 @@ def test_a_streamed_round_is_not_signed_again_after_the_guard_is_lost(network, t
             for _ in range(3):
                 writer.write(block())
                 time.sleep(0.3)
-        if not (writer.finish() if trigger else node.offer(212, block(60_000))):
-            return
+        first = writer.finish() if trigger else node.offer(212, block(60_000))
+        require(first, "the first block is not signed")
         node.kill()
         zero_guard(node, range(5))
 
