@@ -45,7 +45,7 @@ def return_behind_the_partition(net, site, spares, restarted=()):
     time.sleep(10)
     net.start(nodes=site)
     time.sleep(10)
-    race_and_promote(net[0], spares[0], 30)
+    require(race([net[0], spares[0]], 30), "neither process signs")
 
 
 @pytest.mark.bug("S18")
