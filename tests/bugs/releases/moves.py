@@ -11,33 +11,23 @@ from hosts import (
     PORT,
     Network,
     block,
-    both_sign,
     conclude,
     cut,
     heal,
     insist,
-    move_address,
-    part,
-    reports_equivocation,
     signs_soon,
-    start_spare,
 )
 
 __all__ = [
     "Network",
     "block",
-    "both_sign",
     "change_host",
     "conclude",
     "copy_disk",
     "cut",
     "heal",
     "insist",
-    "move_address",
-    "part",
-    "reports_equivocation",
     "signs_soon",
-    "start_spare",
 ]
 
 

@@ -20,21 +20,8 @@ __all__ = [
     "heal",
     "insist",
     "read_stream",
-    "reports_equivocation",
-    "start_spare",
     "until",
 ]
-
-
-def start_spare(net, of, slot=None):
-    """Starts a spare, tells it `slot`, and waits until it stands by. Returns its number."""
-    spare = net.add_spare(of)
-    net.start(spare)
-    if slot is not None:
-        net.advance(slot, [spare])
-    until(lambda: net.stands_by(spare), 20, "the spare does not stand by")
-    time.sleep(1)
-    return spare
 
 
 def insist(net, node, slot, seconds):
@@ -68,7 +55,3 @@ def begin_stream(net, node, slot):
     writer.endheaders()
     writer.send(b"%x\r\n%s\r\n" % (800_000, os.urandom(800_000)))
     return writer
-
-
-def reports_equivocation(events, seconds):
-    return happens(lambda: any(event["type"] == "equivocation" for event in events), seconds)

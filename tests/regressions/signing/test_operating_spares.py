@@ -1,0 +1,147 @@
+"""What operators do to a key with two hosts, rightly or by mistake. No slot is signed twice, and
+the key goes on signing."""
+
+import time
+
+import pytest
+
+from regressions.signing.twins import (
+    BY_CLOCK,
+    GRANT_WAIT_S,
+    begin,
+    is_active,
+    promote,
+    race,
+    signs_soon,
+    start_spare,
+    take_over,
+    wait_standby,
+)
+from rig import in_parallel, require, until
+from rig.etcd import Etcd
+
+pytestmark = pytest.mark.second_signature
+ENDS = {
+    "spare first": lambda active, spare: (spare.stop(), active.stop()),
+    "active first": lambda active, spare: (active.stop(), spare.stop()),
+    "together": lambda *both: in_parallel(lambda node: node.stop(), both),
+    "killed": lambda active, spare: (active.kill(), spare.kill()),
+    "spare killed in the handover": lambda active, spare: (
+        spare.pause(),
+        active.stop(),
+        spare.kill(),
+    ),
+}
+
+
+def with_spare(network, guard="peers", **options):
+    net = begin(network(4, *BY_CLOCK, **options), guard)
+    spare = start_spare(net[0])
+    time.sleep(5)
+    require(signs_soon(net[0], 10), "validator 0 does not sign")
+    return net, spare
+
+
+@pytest.mark.parametrize("end", ENDS)
+@pytest.mark.parametrize("release", ["this", "format 5"])
+def test_one_host_signs_after_all_have_stopped(network, swell, format_5, release, end):
+    """It needs no promotion, unless the earlier release has left both disks as spares."""
+    net, spare = with_spare(network, build=swell if release == "this" else format_5)
+    ENDS[end](net[0], spare)
+    for node in net[1:]:
+        node.stop()
+    net.start(nodes=net.nodes, build=swell)
+    if (release, end) == ("format 5", "spare killed in the handover"):
+        time.sleep(5)
+        assert any(map(promote, [net[0], spare]))
+    assert len(race([net[0], spare], GRANT_WAIT_S)) == 1, [it.readiness() for it in net.nodes]
+
+
+def test_a_promotion_beside_the_active_node_is_refused_and_changes_nothing(network):
+    net, spare = with_spare(network)
+    assert spare.swell("promote").returncode != 0
+    net[0].kill()
+    assert not race([spare], GRANT_WAIT_S)
+
+
+@pytest.mark.parametrize("are_parted", [False, True], ids=["linked", "parted"])
+@pytest.mark.parametrize("end", ["handover", "two promotions"])
+def test_a_spare_and_its_clone_do_not_both_get_the_key(network, end, are_parted):
+    net, spare = with_spare(network)
+    spare.stop()
+    clone = net.add_clone(spare).start()
+    for node in (spare.start(), clone):
+        wait_standby(node)
+    time.sleep(3)
+    if are_parted:
+        net.links.partition([spare, *net[1:3]], [clone, net[3]])
+    net[0].stop() if end == "handover" else net[0].kill()
+    if end == "two promotions":
+        in_parallel(promote, [spare, clone])
+    assert race([spare, clone], GRANT_WAIT_S + 10), [it.readiness() for it in net.running]
+
+
+@pytest.mark.parametrize("peers", [0, 1, 2])
+def test_a_snapshot_from_before_a_handover_does_not_sign_beside_the_spare(network, peers):
+    """The machine is rolled back with its second guard file, and reaches only so many peers."""
+    net, spare = with_spare(network)
+    snapshot = net[0].disk.snapshot()
+    net[0].stop()
+    require(signs_soon(spare, 15), "the spare does not take over")
+    net[0].disk.roll_back(snapshot)
+    net.links.partition(net[: peers + 1], [spare, *net[peers + 1 :]])
+    require(race([net[0].start(), spare], GRANT_WAIT_S + 10), "neither process signs")
+
+
+@pytest.mark.parametrize("peers", [1, 2])
+def test_a_spare_that_is_rolled_back_cannot_use_an_old_handover(network, peers):
+    net, spare = with_spare(network)
+    with spare.paused():
+        net[0].stop()
+        snapshot = spare.disk.snapshot()
+    until(lambda: is_active(spare), 10, "the spare does not take over")
+    wait_standby(net[0].start())
+    time.sleep(3)
+    spare.stop()
+    require(signs_soon(net[0], 15), "the key does not come back")
+    spare.disk.roll_back(snapshot)
+    net.links.partition([spare, *net[1 : peers + 1]], [net[0], *net[peers + 1 :]])
+    require(race([net[0], spare.start()], GRANT_WAIT_S + 10), "neither process signs")
+
+
+def test_a_promotion_that_comes_as_the_active_node_returns_leaves_one_signer(network):
+    net, spare = with_spare(network)
+    net[0].kill()
+    take_over(spare)
+    race([net[0].start(), spare], GRANT_WAIT_S)
+    assert len(race([net[0], spare], 5)) == 1
+
+
+@pytest.mark.parametrize("peers", [0, 1])
+@pytest.mark.parametrize("is_promoted", [False, True], ids=["started", "promoted"])
+def test_a_host_whose_guard_was_forgotten_does_not_sign_beside_a_guarded_one(
+    network, is_promoted, peers
+):
+    """The guarded host reaches etcd throughout, and so many peers."""
+    net = begin(network(4, *BY_CLOCK), "etcd")
+    other = net.add_spare(net[0])
+    other.configure(guard=None)
+    (other.home / "key.guard-id").unlink()
+    wait_standby(other.start())
+    net.links.partition(net[: peers + 1], [other, *net[peers + 1 :]])
+    if is_promoted:
+        take_over(other)
+    race([net[0], other], GRANT_WAIT_S + 15)
+
+
+@pytest.mark.parametrize("peers", [0, 1, 3])
+def test_a_guarded_spare_does_not_sign_beside_a_host_that_has_yet_to_get_its_guard(network, peers):
+    """The key moves to etcd one host at a time. The first keeps so many peers."""
+    net, spare = with_spare(network)
+    spare.stop()
+    Etcd(net, count=1).guard(spare)
+    spare.start()
+    race([net[0], spare], 5)
+    if peers < 3:
+        net.links.partition(net[: peers + 1], [spare, *net[peers + 1 :]])
+    assert race([net[0], spare], GRANT_WAIT_S + 5)
