@@ -13,6 +13,9 @@ The value is a hash of the bytes and not the root, so the transaction runs while
 The record is etcd, since a server of our own would have to solve lost and restored replicas again. It is no default, because it needs three more machines.
 `local` is no default either: it gains liveness without a quorum, and gives up all protection against a second process.
 
+A stream at first claimed its slot only before its header. A spare then signed another block for a slot whose slices readers had seen. So a stream also claims its slot as it opens, with a random mark.
+The mark only keeps other processes out. Clones share it, and the header still needs the one transaction that replaces it by the hash.
+
 ### The client
 
 | option | for | against |

@@ -5,6 +5,8 @@
 //! step. No clock, election or peer enters the argument. It assumes only that the record keeps what it has confirmed.
 //!
 //! A slot is given to a block, and never to a process, since a clone has all that its original has.
+//! A stream's slices leave before its hash is known. So it first claims its slot with a random mark, which keeps other
+//! processes out, and at its end replaces the mark by the hash. Of two clones with one mark, only the first can do that.
 //!
 //! | term | meaning |
 //! |---|---|
@@ -62,8 +64,10 @@ pub trait SharedGuard: Send + Sync + 'static {
 pub struct SlotClaim {
     /// The slot.
     pub slot: Slot,
-    /// A hash of the block's bytes.
+    /// A hash of the block's bytes. For a stream that is being opened it is a random mark.
     pub block: [u8; 32],
+    /// The mark of this process's stream, if it has had one in this slot. A slot that has this value counts as free.
+    pub replaces: Option<[u8; 32]>,
     /// Lets the record see that it has lost a claim.
     pub last_signed: Option<LastSigned>,
 }

@@ -56,10 +56,12 @@ def test_a_paused_machine_refuses_the_slot_that_its_clone_has_signed(network, is
         require(net[1].read_stream(2, timeout_ms=1500).body, "no slice has come")
     with original.clock.machine_paused():
         clone.start().advance(2)
-        require(clone.insist(2, block(), 20), "the clone does not sign")
+        first = clone.wait_ready().offer(2, block())
         net.links.cut([original])
     second = stream.finish() if is_stream else original.offer(2, block())
-    assert not second
+    # An open stream has its slot already.
+    assert not first if is_stream else first and not second
+    assert not is_stream or "to another block" in first["message"]
 
 
 def test_a_clone_of_an_open_stream_leaves_the_slot_to_its_original(network):
@@ -192,3 +194,13 @@ def test_three_processes_of_a_key_race_for_every_slot_through_faults(network):
         call.result()
     assert not {slot: roots for slot, roots in signed.items() if len(roots) > 1}
     assert recovers and len(signed) > 40
+
+
+def test_a_stream_is_not_signed_once_its_mark_has_been_replaced(network):
+    """A clone of the process's memory has the stream's mark, and may end the stream first."""
+    net, etcd = guarded(network)
+    stream = net[0].open_stream(1).write(block(300_000))
+    require(net[1].read_stream(1, timeout_ms=1500).body, "no slice has come")
+    names = etcd.must("get", "--prefix", "--keys-only", "/swell/").split()
+    etcd.must("put", next(name for name in names if "/slots/" in name), "00" * 32)
+    assert "to another block" in stream.finish()["message"]

@@ -162,15 +162,23 @@ impl SharedGuard for Etcd {
     }
 
     async fn claim(&self, claim: SlotClaim) -> Result<(), GuardRefusal> {
-        let SlotClaim { slot, block, last_signed } = claim;
+        let SlotClaim { slot, block, replaces, last_signed } = claim;
         let (name, hash) = (slot_name(slot), hex::encode(block));
-        let conditions = vec![
-            Compare::less(self.prefix.key(FLOOR), digits(slot.saturating_add(1))),
-            Compare::absent(self.prefix.key(&name)),
-        ];
-        let write = vec![Op::put(self.prefix.key(&name), hash.clone())];
-        let reads = self.prefix.reads(last_signed, &[&name]);
-        let record = self.on_record(conditions, write, reads).await?;
+        let key = || self.prefix.key(&name);
+        let write_if = |is_free| {
+            let is_above = Compare::less(self.prefix.key(FLOOR), digits(slot.saturating_add(1)));
+            let reads = self.prefix.reads(last_signed, &[&name]);
+            self.on_record(vec![is_above, is_free], vec![Op::put(key(), hash.clone())], reads)
+        };
+        let marked = match replaces {
+            Some(mark) => Some(write_if(Compare::equal(key(), hex::encode(mark))).await?),
+            None => None,
+        };
+        // The mark's own claim may have failed.
+        let record = match marked.filter(|(_, found)| found.get(&name).is_some()) {
+            Some(record) => record,
+            None => write_if(Compare::absent(key())).await?,
+        };
         // This claim is no sign that a later slot was guarded.
         self.audit(&record, last_signed.filter(|it| it.is_guarded || it.slot < slot)).await?;
         match record {

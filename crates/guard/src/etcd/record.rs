@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `id` | the id, in hex |
 //! | `floor` | the floor, as 20 digits, so that etcd compares it as a number |
-//! | `slots/SLOT` | the hash of the slot's block, in hex. It has no lease |
+//! | `slots/SLOT` | the hash of the slot's block, or its stream's mark, in hex. It has no lease |
 //! | `holder` | nothing. It has the lease of the process that has the links |
 //! | `enrolment` | see [`SharedGuard::enrol`](crate::SharedGuard::enrol) |
 

@@ -15,7 +15,7 @@ use swell_protocol::{GuardMode, Slot, Swarm};
 use swell_store::{GuardError, SecondGuard, Store};
 
 pub use self::settings::{GuardInit, GuardSettings, GuardSetupError, Network};
-pub use self::shared::{SharedLink, hash_block};
+pub use self::shared::{Claimant, SharedLink, hash_block};
 pub use self::status::{GuardKind, Role, SigningStatus};
 use crate::reserver::Step;
 

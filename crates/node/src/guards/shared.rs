@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use crate::driver::Driver;
 use crate::driver::inbox::Mailer;
 use crate::error::Error;
+use crate::random::random_bytes;
 use crate::unattended::{Io, spawn_runtime};
 
 /// It adds to a takeover, and a lease outlasts several polls that fail.
@@ -45,6 +46,23 @@ pub fn hash_block(coding: &ThreadPool, block: &[u8]) -> [u8; 32] {
     blake3::hash(hashes.as_flattened()).into()
 }
 
+type Value = [u8; 32];
+
+/// What a slot is claimed for.
+#[derive(Clone, Copy)]
+pub enum Claimant {
+    /// A stream that is about to send its first slice.
+    Stream,
+    /// The block with this [hash](hash_block).
+    Block(Value),
+}
+
+#[derive(Default)]
+struct Offer {
+    mark: Option<Value>,
+    block: Option<Value>,
+}
+
 /// The node's end of the guard's thread.
 pub struct SharedLink {
     inner: Arc<Inner>,
@@ -64,8 +82,8 @@ struct Inner {
 #[derive(Default)]
 struct Memory {
     floor: Slot,
-    /// The block that each slot has been offered for. A claim that has timed out may yet succeed.
-    offers: BTreeMap<Slot, [u8; 32]>,
+    /// What each slot has been claimed for. A claim that has timed out may yet succeed.
+    offers: BTreeMap<Slot, Offer>,
     /// The newest slot that the key is known to have signed, or that this process has claimed.
     last_signed: Option<Slot>,
     /// The first slot that this data directory has claimed, and from which record.
@@ -112,15 +130,10 @@ impl SharedLink {
         self.inner.health.borrow().clone()?.err()
     }
 
-    /// Fails as a claim for `slot` would, as far as the polls show.
-    pub async fn check(&self, slot: Slot) -> Result<(), Error> {
-        Ok(self.inner.check(slot, Instant::now() + PATIENCE).await?)
-    }
-
-    /// Has the guard give `slot` to the block with this [hash](hash_block).
-    pub async fn claim(&self, slot: Slot, block: [u8; 32]) -> Result<(), Error> {
+    /// Has the guard give `slot` to a block, or to a stream.
+    pub async fn claim(&self, slot: Slot, claimant: Claimant) -> Result<(), Error> {
         let inner = self.inner.clone();
-        let claim = self.runtime.spawn(async move { inner.claim(slot, block).await });
+        let claim = self.runtime.spawn(async move { inner.claim(slot, claimant).await });
         Ok(claim.await.map_err(|_| Error::Stopped)??)
     }
 
@@ -169,12 +182,12 @@ impl Inner {
         if slot < floor { Err(GuardRefusal::BelowFloor { slot, floor }) } else { Ok(()) }
     }
 
-    async fn claim(&self, slot: Slot, block: [u8; 32]) -> Result<(), GuardRefusal> {
+    async fn claim(&self, slot: Slot, claimant: Claimant) -> Result<(), GuardRefusal> {
         let deadline = Instant::now() + PATIENCE;
         self.check(slot, deadline).await?;
-        self.memory().offer(slot, block)?;
+        let (block, replaces) = self.memory().offer(slot, claimant)?;
         let (id, mut fault) = (self.guard.id(), no_answer());
-        let claim = SlotClaim { slot, block, last_signed: self.memory().last_signed(id) };
+        let claim = SlotClaim { slot, block, replaces, last_signed: self.memory().last_signed(id) };
         while Instant::now() < deadline
             && let Ok(outcome) = timeout_at(deadline, self.guard.claim(claim)).await
         {
@@ -258,12 +271,23 @@ impl Inner {
 }
 
 impl Memory {
-    fn offer(&mut self, slot: Slot, block: [u8; 32]) -> Result<(), GuardRefusal> {
+    /// Gives the value to claim `slot` with, and the mark that it may replace.
+    fn offer(
+        &mut self,
+        slot: Slot,
+        claimant: Claimant,
+    ) -> Result<(Value, Option<Value>), GuardRefusal> {
         if self.offers.len() >= MAX_OFFERS && !self.offers.contains_key(&slot) {
             self.offers.pop_first();
         }
-        let is_first = *self.offers.entry(slot).or_insert(block) == block;
-        if is_first { Ok(()) } else { Err(GuardRefusal::Offered(slot)) }
+        let Offer { mark, block } = self.offers.entry(slot).or_default();
+        match claimant {
+            Claimant::Stream if block.is_none() => {
+                Ok((*mark.get_or_insert_with(random_bytes), None))
+            }
+            Claimant::Block(hash) if *block.get_or_insert(hash) == hash => Ok((hash, *mark)),
+            _ => Err(GuardRefusal::Offered(slot)),
+        }
     }
 
     fn on_claimed(&mut self, id: GuardId, slot: Slot) {

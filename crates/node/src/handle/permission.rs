@@ -13,7 +13,7 @@ use super::Node;
 use super::jobs::permit;
 use super::publish::shows_slot_ended;
 use crate::error::Error;
-use crate::guards::Guards;
+use crate::guards::{Claimant, Guards};
 
 /// A disk that has not synced one page in this time is frozen, and the block would be far too late.
 const DISK_PATIENCE: Duration = Duration::from_secs(5);
@@ -47,12 +47,15 @@ impl<'a> Permission<'a> {
         .await
     }
 
-    /// Has the shared guard give the slot to the block with this hash, if there is such a guard.
-    pub async fn claim(&self, block: impl Future<Output = Option<[u8; 32]>>) -> Result<(), Error> {
+    /// Has the shared guard give the slot to a block or a stream, if there is such a guard.
+    pub async fn claim(
+        &self,
+        claimant: impl Future<Output = Option<Claimant>>,
+    ) -> Result<(), Error> {
         let shared = self.node.0.guards.shared.as_ref().filter(|_| !self.is_signed);
         let Some(shared) = shared else { return Ok(()) };
-        let (block, began) = (block.await.ok_or(Error::Stopped)?, Instant::now());
-        shared.claim(self.slot, block).await?;
+        let (claimant, began) = (claimant.await.ok_or(Error::Stopped)?, Instant::now());
+        shared.claim(self.slot, claimant).await?;
         self.note_wait(began, |took| Error::SharedGuard(GuardFault::Unreachable(took).into()));
         Ok(())
     }

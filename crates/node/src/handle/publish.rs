@@ -16,7 +16,7 @@ use super::permission::Permission;
 use super::upload::{Block, Encode};
 use crate::driver::{Driver, SharedStock};
 use crate::error::Error;
-use crate::guards::hash_block;
+use crate::guards::{Claimant, hash_block};
 use crate::items::Hint;
 use crate::publication::Publication;
 
@@ -85,7 +85,7 @@ impl Node {
             let (encoded, hint) = run_blocking(&permit, job).await??;
             Ok((permit, encoded, hint))
         };
-        let claim = permission.claim(async { hash.await.ok() });
+        let claim = permission.claim(async { hash.await.ok().map(Claimant::Block) });
         Ok(tokio::try_join!(permission.reserve(false), claim, encoding)?.2)
     }
 

@@ -14,6 +14,7 @@ use super::publish::encode_with_recipe;
 use super::upload::Block;
 use crate::driver::Driver;
 use crate::error::Error;
+use crate::guards::Claimant;
 use crate::items::streams::{self, Tape};
 use crate::publication::Publication;
 
@@ -40,12 +41,9 @@ impl Node {
         self.unattended(async move |node| {
             let _running = node.begin_publishing()?;
             node.may_publish(slot, 0, None).await?;
-            // No slice should go for a block that could not be signed.
-            if let Some(shared) = &node.0.guards.shared {
-                shared.check(slot).await?;
-            }
             let permission = Permission::new(&node, slot, false);
             permission.reserve(true).await?;
+            permission.claim(async { Some(Claimant::Stream) }).await?;
             // The writer is made there, so that it is dropped if this call is.
             let handle = node.clone();
             let open = move |driver: &mut Driver| {

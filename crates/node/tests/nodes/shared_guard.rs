@@ -31,6 +31,7 @@ impl SharedGuard for InMemory {
     async fn claim(&self, claim: SlotClaim) -> Result<(), GuardRefusal> {
         let mut record = self.0.lock().unwrap();
         record.calls.push(claim);
+        record.blocks.retain(|&slot, value| (slot, Some(*value)) != (claim.slot, claim.replaces));
         let is_its = *record.blocks.entry(claim.slot).or_insert(claim.block) == claim.block;
         if let Some(left) = record.answers_to_lose.checked_sub(1) {
             record.answers_to_lose = left;
@@ -53,16 +54,22 @@ async fn processes_that_never_meet_sign_one_block_for_a_slot_whether_published_o
     let guard = InMemory::default();
     let (_first, one) = alone(|it| it.shared_guard(guard.clone())).await;
     let (_second, other) = alone(|it| it.shared_guard(guard.clone())).await;
-    let mut stream = other.open_stream(1).await.unwrap();
-    stream.write(&block(2, 100_000)).unwrap();
+    let is_taken =
+        |it: Option<Error>| matches!(it, Some(Error::SharedGuard(GuardRefusal::Taken(_))));
     one.publish(1, block(1, 100_000)).await.unwrap();
-    assert!(matches!(stream.finish().await, Err(Error::SharedGuard(GuardRefusal::Taken(1)))));
+    assert!(is_taken(other.publish(1, block(2, 100_000)).await.err()));
+    assert!(is_taken(other.open_stream(1).await.err()));
 
     advance(&[one.clone(), other.clone()], 2).await;
     let mut stream = one.open_stream(2).await.unwrap();
     stream.write(&block(3, 100_000)).unwrap();
+    assert!(is_taken(other.publish(2, block(4, 100_000)).await.err()));
     let root = stream.finish().await.unwrap().root();
     assert_eq!(other.publish(2, block(3, 100_000)).await.unwrap().root(), root);
+
+    // A stream that has had no byte leaves its slot to its own process.
+    drop(one.open_stream(3).await.unwrap());
+    one.publish(3, "a block").await.unwrap();
 }
 
 #[tokio::test]
