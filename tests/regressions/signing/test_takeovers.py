@@ -53,17 +53,6 @@ def begin_stream(net, slot):
     return reader, data
 
 
-def assert_one_header_at_most(spare, slot, reader, streamed):
-    """Etcd gives a slot to a block, and a stream that has not ended has none. So the spare may sign
-    there. The reader must then learn that its slices are void, and get no byte of the other."""
-    reply = spare.offer(slot, block(100_000), wait="dispersed")
-    ended = reader.wait()
-    assert streamed.startswith(ended.body)
-    assert ended["verdict"] == ("abandoned" if reply else "missing")
-    listed = spare.network[1].slot_blocks(slot)["blocks"]
-    assert [it["root"] for it in listed] == ([reply.root] if reply else [])
-
-
 def test_the_start_of_a_spare_costs_its_twin_no_turn(network, guard, trigger):
     net = begin(network(4, "--schedule", 0), guard)
     net[0].publish(net.next_turn(net[0]), block())
@@ -99,29 +88,23 @@ def test_a_spare_does_not_mislead_the_readers_of_its_dead_twins_stream(network, 
     if not trigger:
         spare.stop()
     net.wait_for_slot(slot := coming_slot(net))
-    stream = begin_stream(net, slot)
+    begin_stream(net, slot)
     net[0].kill()
-    if trigger and guard == "etcd":
-        assert_one_header_at_most(take_over(spare), slot, *stream)
-    else:
-        assert_refuses_to_its_end(take_over(spare) if trigger else net[0].start(), slot)
+    assert_refuses_to_its_end(take_over(spare) if trigger else net[0].start(), slot)
 
 
 @pytest.mark.bug("S15")
 def test_nor_those_of_a_stream_that_was_begun_early_before_they_met(network, guard, trigger):
     """In the control the stream's slot has begun before the takeover."""
     net = begin(network(4, *TOLD), guard, slot=5)
-    stream = begin_stream(net, 6)
+    begin_stream(net, 6)
     spare = start_spare(net[0], 5)
     if not trigger:
         net.advance(6)
     net[0].kill()
     take_over(spare).wait_ready()
     net.advance(6)
-    if guard == "etcd":
-        assert_one_header_at_most(spare, 6, *stream)
-    else:
-        assert not spare.offer(6, block(100_000))
+    assert not spare.offer(6, block(100_000))
     signs_told(spare, 8, 10)
 
 
