@@ -520,15 +520,14 @@ class Model(World):
         self.counts["judged misses"] += 1
         first, last = node.verdicts.get(block, (float("inf"), 0))
         slots = [slot for slot, _ in self.attempts[block]]
-        if block in self.supplied:
+        # A supply elsewhere after its verdict does not prolong this node's copy.
+        if self.supplied.get(block, first) < first:
             slots.append(self.height_at(self.supplied[block]) * self.rounds)
         if record["slot"] is None and slots and not self.is_retained(max(slots), record["t"]):
             # Only a get that names a slot can be told that the block has expired.
             return
         # If the bytes were published again since its verdict, it may truly be missing them.
         has_verdict = first < record["t0"] and all(at < first for at in self.attempts[block].values())
-        # After the retention, only a get that names a slot is told that the block has expired.
-        slots = [slot for slot, _ in self.attempts[block]]
         is_retained = any(self.is_retained(slot, record["t"]) for slot in slots)
         is_retained &= not self.was_misled(record["node"], record["t0"])
         # Where the chain tells the slots, the default retention also promises ten minutes.
@@ -549,7 +548,10 @@ class Model(World):
             # A block that another node still has may be arriving, and is then not expired.
             others = range(len(self.nodes))
             may_arrive = any(self.debts_of(it, block, record["t0"]) for it in others)
-            may_arrive |= 0 < record["timeout"] < 1000 and any(it.stops for it in self.nodes)
+            # A node keeps a block for longer if it has been down since the block was made.
+            made = min([*self.attempts[block].values(), self.supplied.get(block, record["t0"])])
+            was_down = any(end > made for it in self.nodes for _, end in it.stops)
+            may_arrive |= 0 < record["timeout"] < 1000 and was_down
             if height > latest // self.rounds + self.retention + 40 and not may_arrive:
                 self.fail(record, "an expired block is called missing")
 

@@ -152,6 +152,7 @@ CASES = [
     ("a retained block is called expired", [get(3, slot=8)], EXPIRED),
     ("an expired block is called missing", [*begin(200), get(3, slot=8, **EXPIRED)], MISSING),
     ("a verdict goes back to missing", [get(3), get(3)], MISSING),
+    ("a verdict goes back to missing", [get(2, block=OTHER), get(2, block=OTHER)], MISSING),
     ("a chunk is lost", [call("chunk", 1, block=BLOCK, index=5)], MISSING),
     (
         "the list of custody is short",

@@ -73,7 +73,7 @@ def peers_of(node):
 
 
 def check_stage(net, upgraded):
-    """Each node sees the others for what they are, skips only what is new to it, and blames none."""
+    """Each node sees the others as they are, skips only what is new to it, and blames none."""
     for node in net.nodes:
         counters, seen = node.status()["counters"], peers_of(node)
         assert not any(counters["offences"].values()), f"{node}: {counters['offences']}"
