@@ -72,6 +72,8 @@ async def stream(
     if verdict != "available":
         again = {"expect": [409], "why": "a slot whose stream has broken off can have no block"}
         await net.publish(slot, block[:half], **again)
+    if verdict == "missing":
+        # Only the slot's end says that. A withdrawal must come while the slot lasts.
         await net.next_slot(3)
     await asyncio.gather(*(reader.task for reader in readers))
     if verdict == "available":
