@@ -12,6 +12,7 @@ from client import bytes_of
 from cluster import PORT, TWIN, Node
 from drains import RESTART, Drainer
 from handover import Record
+from model import SEEK_SECONDS
 
 # The files of a node's folder that belong to the harness, or that it keeps up to date.
 HARNESS_FILES = shutil.ignore_patterns("config.toml", "knobs")
@@ -37,6 +38,9 @@ class Player(Drainer):
         await super().start(node)
         if {"copies", "twins", "spares"} & {*self.plan["features"]}:
             self.spawn(self.tempt_again(node, node))
+        # Its disk, or the backup that it was restored from, may say that it is a spare.
+        if node.number in self.model.twin_until:
+            self.spawn(self.promote_spare(node), self.faults)
 
     async def do_set_up_again(self, action: Record, rng: random.Random) -> None:
         """Replaces a node's folder with the one that `swell init` made."""
@@ -90,6 +94,20 @@ class Player(Drainer):
             chain.result()
         self.note("twin_ends", node)
         self.twinned.remove(node.number)
+        await self.promote_spare(node)
+
+    async def promote_spare(self, node: Node) -> None:
+        """Does what an operator must once a key's only process is a spare, which never takes over.
+
+        Any other node is left alone. One that is down is looked at when it starts.
+        """
+        end = self.now() + SEEK_SECONDS
+        while node.number not in self.twinned and self.now() < end:
+            status, answer = await node.call("GET", "/v1/status")
+            if status != 200 or not json.loads(answer)["signing"]["needs_promotion"]:
+                return
+            await self.call("promote", node, "POST", "/v1/promote")
+            await asyncio.sleep(0.1)
 
     def copy_folder(self, node: Node, disk: str) -> Node:
         """`disk` names the twin's data: the node's `data`, its `backup`, or `none`."""
