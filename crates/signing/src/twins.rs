@@ -127,6 +127,11 @@ impl Twins {
         self.yielded(now).is_some()
     }
 
+    /// True if a twin has stood by, and has fallen silent without a last beacon.
+    pub fn has_lost_spare(&self, now: Time) -> bool {
+        self.yielded.is_some() && !self.has_yielded(now)
+    }
+
     /// The ticket of that twin, if it is a spare.
     pub fn waiting_spare(&self, now: Time) -> Option<Ticket> {
         self.yielded(now)?.ticket

@@ -33,7 +33,7 @@ use self::lineage::Disk;
 use self::pause::Confirmations;
 use self::refusals::Refusals;
 use self::sampled::Sampled;
-use self::voters::Voters;
+use self::voters::{Rivalry, Voters};
 use crate::Cx;
 use crate::slots::{is_false, is_guessed};
 
@@ -64,6 +64,7 @@ pub(crate) struct Grants {
     floor: Taken,
     /// True if no sample may stand in for the voters, since this disk knows of a twin.
     needs_voters: bool,
+    pub rivalry: Rivalry,
     pub sampled: Sampled,
     pub refusals: Refusals,
     confirmations: Confirmations,
@@ -98,6 +99,11 @@ impl Grants {
         !(is_sampled && (self.sampled.is_revoking(now) || self.is_guarded(members)))
             && ((is_sampled && self.sampled.has_lease(now))
                 || self.is_quorum(slot, members, |_, it| now < it.lease_end))
+    }
+
+    /// True if any voter has yet to hear that this process has won.
+    pub fn is_contested(&self) -> bool {
+        self.held.values().any(|it| it.is_contested)
     }
 
     /// True if over a third of the stake that has answered says that the key has a shared guard.
@@ -281,9 +287,10 @@ impl Grants {
         let is_settled = |peer| rival(peer).is_some_and(|it| it <= Rival::Replaced);
         let has_passed = |peer| passed(peer).is_some_and(|it| it.blank_since.is_none());
         voters.is_majority(is_settled)
-            || voters.has_two_thirds(is_settled)
+            || (self.rivalry != Rivalry::SilentTwin && voters.has_two_thirds(is_settled))
             || voters.can_revoke(|peer| rival(peer).is_some_and(|it| it != Rival::Lease))
-            || (voters.can_revoke(has_passed) && voters.leaves_no_quorum(has_passed))
+            || (voters.can_revoke(has_passed)
+                && (self.rivalry == Rivalry::Promoted || voters.leaves_no_quorum(has_passed)))
     }
 
     /// This process has been paused or cut off, and now asks with this nonce. A twin may have taken its links.
@@ -522,8 +529,7 @@ impl Grants {
         let mut due = BTreeMap::<_, (bool, bool)>::new();
         for (&slot, voters) in &self.voters {
             let has_quorum = self.is_quorum(slot, members, |peer, _| renewed.contains(&peer));
-            let is_contested =
-                is_active && has_quorum && self.held.values().any(|it| it.is_contested);
+            let is_contested = is_active && has_quorum && self.is_contested();
             let won = is_contested.then(|| self.least_taken(slot, voters, members)).flatten();
             let past = &mut cx.claimant.past;
             past.taken = taken::union(past.taken, won.unwrap_or_default());

@@ -20,6 +20,18 @@ const MAX_VOTERS: usize = 64;
 /// Blocks must flow with 30% of the validators offline, even if those hold most of the stake.
 const PERCENT_BY_NUMBER: usize = 65;
 
+/// Two thirds of the stake need not include most of a key's voters. So a new host cannot take the key while those that
+/// are absent could make up two thirds with its holder. For a spare, that would make a promotion useless.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Rivalry {
+    #[default]
+    None,
+    /// This process has met a twin, which may have been promoted since. It needs most of its voters.
+    SilentTwin,
+    /// This process has been promoted, and has yet to win. It leaves no such majority to its twin.
+    Promoted,
+}
+
 /// One key's voters in one validator set, with their weights.
 #[derive(Clone, Debug)]
 pub(crate) struct Voters {

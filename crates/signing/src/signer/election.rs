@@ -7,6 +7,7 @@ use swell_types::wire::signing::{Beacon, Presence, Rank, Service};
 use swell_types::{GuardMode, Membership, PeerId, Time};
 
 use super::{Signer, State, cx};
+use crate::grants::taken;
 use crate::twins::{self, Heard, STANDBY};
 use crate::witness::OPEN_GAP;
 use crate::{Cx, Output};
@@ -51,7 +52,12 @@ impl Signer {
         at: Time,
     ) {
         self.claimant.on_twin(twin.sent.process);
-        if let Some((process, taken)) = twin.released.filter(|it| !self.claimant.knows(&it.0)) {
+        // A release also withholds what its sender could not rule out. A process that has the key need not pay for that.
+        let is_of_use = |&(process, taken): &_| {
+            let costs_slots = taken::covers(taken, members.slot(), false, members);
+            !(self.claimant.knows(&process) || (costs_slots && self.has_key(now, members)))
+        };
+        if let Some((process, taken)) = twin.released.filter(is_of_use) {
             self.claimant.on_release(&Past { released: List(vec![process]), held_in: None, taken });
         }
         let cx = cx!(self, now, members);

@@ -2,7 +2,7 @@
 
 use swell_codec::Root;
 use swell_types::seam::Standing;
-use swell_types::wire::grants::{Intent, Taken, TwinMark};
+use swell_types::wire::grants::{Intent, Role, Taken, TwinMark};
 use swell_types::{
     GuardLease, GuardMode, Hindrance, Membership, PublishError, SigningRole, Slot, Time,
 };
@@ -10,6 +10,7 @@ use swell_types::{
 use super::{Signer, State};
 use crate::grants::grantor::Authority;
 use crate::grants::taken;
+use crate::grants::voters::Rivalry;
 use crate::inquiry::Inquiry;
 use crate::slots::{coming_turns, could_sign, is_guessed};
 use crate::twins::LONGEST_PAUSE;
@@ -235,6 +236,17 @@ impl Signer {
             }
             State::Standby { .. } => true,
             State::Stopping { .. } | State::Follower => false,
+        }
+    }
+
+    pub(super) fn rivalry(&self, now: Time) -> Rivalry {
+        let has_yet_to_win = self.grants.rivalry == Rivalry::Promoted && self.grants.is_contested();
+        if self.claimant.role == Role::Promoted || has_yet_to_win {
+            Rivalry::Promoted
+        } else if self.claimant.twin == TwinMark::Met && self.twins.has_lost_spare(now) {
+            Rivalry::SilentTwin
+        } else {
+            Rivalry::None
         }
     }
 

@@ -274,3 +274,33 @@ fn known_issue_slow_takeover_a_spare_that_starts_after_the_crash_takes_over_with
     net.move_key();
     assert!(signs_among(&mut net, 4, 11.0), "it takes longer");
 }
+
+#[test]
+fn by_the_clock_the_start_of_a_spare_costs_its_twin_no_turn() {
+    let mut net = mesh();
+    net.show(3, 1..4);
+    let mut spare = net.process(0);
+    // Its connections look like links to it, though its peers have set them aside.
+    spare.signer.on_report(net.now, &spare.members, &Report::LinkUp(PeerId(1)));
+    meet(&mut net.nodes[0], &mut spare, net.now);
+    net.run(0.25);
+    assert!(net.signs(10) && net.signs(11) && net.nodes[0].is_ready(net.now));
+}
+
+/// Validator 1 is absent, and has two thirds of the stake with the key: it is behind NAT among many, or is rich.
+#[test]
+fn a_promoted_spare_takes_over_although_its_twin_could_have_two_thirds_elsewhere() {
+    let behind_nat: fn(&mut [Validator]) = |all| all[0].address = None;
+    for (size, public, change) in [(10, 5, behind_nat), (4, 4, |all| all[0].stake = 3)] {
+        let [mut old, mut new] = [(); 2].map(|()| grants::running_with(size, public, change));
+        let [_, spare] = [&mut old, &mut new].map(|net| spares_of(net, 1).remove(0));
+        unlink(&mut old, 2..public);
+        old.run(30.0);
+        super::takeovers::take_over(&mut new, spare, 2..public);
+        for _ in 0..2 {
+            new.begin(new.slot + 2);
+            new.run(30.0);
+            assert_eq!([old.signs(20), new.signs(20)], [false, true], "{size}");
+        }
+    }
+}
