@@ -24,9 +24,10 @@ The crate did not shrink. It had 4,653 lines and has about 4,940: the guards, th
 | a successor's grants for other keys | none for 22 s; renewals only | Renewals. With none, an unguarded key that needs this voter loses its lease after 20 s, before the successor may grant |
 | a node that cannot reach its guard | goes on granting while most of its voters answer; stops | It stops. Two such nodes on one side, and their successors on the other, would each make a majority for a third key |
 
-Three things that votes had done by the way had to come back, and tests showed each:
+Four things that votes had done by the way had to come back, and tests showed each:
 
-- Twins that start together split the grants, and the winner waited 22 s and lost the chain's first slots. The loser's beacons now release its grants.
+- Twins that start together split the grants, and the winner waited 22 s and lost the chain's first slots. The loser's beacons now release its grants. At first that cost a healthy node its turn whenever a spare started, so a process that has the key now ignores such a release.
+- A promoted spare of a rich key, or of one behind NAT, never signed while one voter was down, since its twin could have had two thirds there. A process whose spare is silent now needs most of its voters, so the promoted one need only revoke it.
 - A promoted spare beside voters that had lost their disks signed at once. A voter with no record now takes such a claim to follow an unknown holder.
 - A witness that returned after its spare had served vouched for that time. The same rule mends that.
 

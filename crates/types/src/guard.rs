@@ -114,6 +114,11 @@ pub enum Hindrance {
     /// Peers wait for the end of another process's grant.
     #[error("another process has had this key; peers pass it on 22 s after they last heard that")]
     KeyIsHeld,
+    /// Peers have granted the key, but its last holder could have a quorum among the rest.
+    #[error(
+        "this key's last host could still sign with the validators that are absent; start those, or run `swell promote` if that host is off"
+    )]
+    KeyIsContested,
     /// The peers that are linked cannot grant the key.
     #[error(
         "too few peers grant this key, since their twins may be running or their disks fail; see their status"

@@ -213,7 +213,10 @@ impl Signer {
         let is_lost = |slot| self.signed(slot).is_none() && self.withholds(inquiry, members, slot);
         let is_outside = members.current_epoch().find(&members.key()).is_none();
         if !self.grants.suffice(now, members) {
-            Some(self.grants.refusals.cause())
+            Some(match self.grants.refusals.cause() {
+                Hindrance::Asking if self.grants.is_contested() => Hindrance::KeyIsContested,
+                cause => cause,
+            })
         } else if !(is_outside || inquiry.has_verdict(slot, members) || is_guessed(members)) {
             Some(Hindrance::Asking)
         } else {
