@@ -8,6 +8,7 @@ import pytest
 from regressions.signing.twins import (
     BY_CLOCK,
     GRANT_WAIT_S,
+    TOLD,
     begin,
     is_active,
     promote,
@@ -17,7 +18,7 @@ from regressions.signing.twins import (
     take_over,
     wait_standby,
 )
-from rig import in_parallel, require, until
+from rig import block, in_parallel, require, until
 from rig.etcd import Etcd
 
 pytestmark = pytest.mark.second_signature
@@ -145,3 +146,22 @@ def test_a_guarded_spare_does_not_sign_beside_a_host_that_has_yet_to_get_its_gua
     if peers < 3:
         net.links.partition(net[: peers + 1], [spare, *net[peers + 1 :]])
     assert race([net[0], spare], GRANT_WAIT_S + 5)
+
+
+@pytest.mark.open
+def test_a_key_that_leaves_its_guard_refuses_a_told_slot_that_only_etcd_has(network, trigger):
+    """The guarded host is cut off from its peers, and its chain is ahead of theirs. In the control
+    it is ahead by one slot."""
+    net = begin(network(4, *TOLD), "etcd", slot=5)
+    spare, slot = start_spare(net[0], 5), 9 if trigger else 6
+    net.links.cut([net[0]])
+    net[0].advance(slot)
+    net[0].publish(slot, block(), wait=None)
+    net[0].kill()
+    spare.stop()
+    spare.configure(guard=None)
+    (spare.home / "key.guard-id").unlink()
+    spare.start().advance(5)
+    take_over(spare).wait_ready()
+    net.advance(slot)
+    assert not spare.offer(slot, block())
