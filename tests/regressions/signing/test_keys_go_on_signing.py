@@ -71,7 +71,9 @@ def test_a_spare_takes_over_beside_a_voter_whose_own_spare_is_gone(network, guar
 @pytest.mark.bug("C109")
 @pytest.mark.parametrize("how", ["hot spare", "new host", "clean stop"])
 def test_a_key_behind_nat_moves_while_one_open_validator_is_down(network, guard, trigger, how):
-    """Four of ten have addresses. In the control the one that is down has none."""
+    """Four of ten have addresses. In the control the one that is down has none.
+
+    A new host needs a promotion too, since the last could have two thirds with the absent one."""
     net = network(10, "--slot-ms", 1000, "--schedule", 4)
     net.hide(net[4:])
     begin(net, guard, keys=[4])
@@ -81,7 +83,7 @@ def test_a_key_behind_nat_moves_while_one_open_validator_is_down(network, guard,
     require(signs_soon(net[4], 10), "validator 4 does not sign")
     net[4].stop() if how == "clean stop" else net[4].kill()
     if how != "clean stop":
-        successor.start() if how == "new host" else take_over(successor)
+        take_over(successor.start() if how == "new host" else successor)
     assert signs_soon(successor, 75)
 
 
