@@ -103,6 +103,7 @@ impl GuardSettings {
     }
 
     /// The shared guard, if there is one. It has yet to connect.
+    #[cfg_attr(not(feature = "etcd"), expect(unused_variables))]
     pub fn shared(&self, network: &Network) -> Result<Option<Arc<dyn SharedGuard>>, StartError> {
         let bound = self.id_file.as_ref().filter(|path| path.symlink_metadata().is_ok());
         match (self.kind(), bound) {
