@@ -108,6 +108,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Aborts and stale answers](aborts.md), and why the fuzzer had missed them.
 - [A run that grew after it was hashed](hashed-runs.md), and an audit of what a peer can make panic.
 - [A wire that can grow](a-wire-that-can-grow.md): lengths, skipped kinds, and features on each link.
+- [Tests that passed by their seeds](tests-that-passed-by-their-seeds.md): five simulations that new draws made fail, and how often each fails on both builds.
 - [A proposer that seemed to upload 875 times its block](upload-of-tiny-blocks.md): three faults of the measure.
 - [Attackers that collude](attackers.md), and what each attack did to the first version.
 - [Relays and receivers under attack](relays-under-attack.md): levels, challengers, and grants that junk takes away.
