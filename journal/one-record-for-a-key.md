@@ -20,7 +20,7 @@ The crate did not shrink. It had 4,653 lines and has about 4,940: the guards, th
 | who knows that a key is enrolled | the disk; the voters; the guard | The guard. A new disk knows nothing, and the voters' word needs a quorum, which a guarded node should not wait for. The guard also stores the slots that the grants withheld: a plain floor would cover whole heights, and halt a chain with rounds |
 | a waiting spare and the links | stay on standby; take them | It takes them, so that the key goes on relaying and giving receipts. That mends the first half of C157 |
 | how a handover names its spare | by process; by a ticket on the disk | A ticket. A process's name would let an old release promote the same disk again, once it is a spare for the second time. The old host's beacons repeat the ticket, since two nodes that are stopped together would otherwise both be spares |
-| the slot of a dead process's open stream, under a shared guard | refuse it, by a claim at the opening or by the peers that saw slices; leave it free | It is free. It has no header, its readers are told *abandoned*, and a chain that waits for the slot goes on |
+| the slot of a dead process's open stream, under a shared guard | refuse it, by a claim at the opening or by the peers that saw slices; leave it free | It is refused. We first left it free, since it has no header, but a successor then contradicted slices that readers had. A stream now claims the slot with a random mark, which one compare-and-swap replaces by the hash |
 | a successor's grants for other keys | none for 22 s; renewals only | Renewals. With none, an unguarded key that needs this voter loses its lease after 20 s, before the successor may grant |
 | a node that cannot reach its guard | goes on granting while most of its voters answer; stops | It stops. Two such nodes on one side, and their successors on the other, would each make a majority for a third key |
 
