@@ -6,10 +6,25 @@ wrong. It excuses a node only for a fault that the record shows.
 
 from typing import NamedTuple
 
-from . import answers, contents, custody, liveness, signatures
+from . import answers, certificates, contents, custody, headers, liveness, recovery, signatures
 from .history import History
 
-CHECKS = {
+# These assume one set of equal stakes, no liar, and the entries that tests/random adds.
+UNDER_LOAD = {
+    check.__name__: check
+    for check in (
+        headers.a_held_header_is_never_omitted,
+        headers.lists_name_every_proposer,
+        headers.headers_were_asked_for_and_offered,
+        answers.abandoned_needs_a_withdrawal_or_another_block,
+        answers.a_node_that_has_heard_nobody_denies_nothing,
+        answers.refusals_name_their_cause,
+        certificates.certificates_have_a_third_and_verify,
+        recovery.every_key_recovers,
+        recovery.confirmed_blocks_outlast_the_faults,
+    )
+}
+CHECKS = UNDER_LOAD | {
     check.__name__: check
     for check in (
         contents.bytes_match_their_root,
@@ -34,12 +49,13 @@ class Finding(NamedTuple):
         return f"{self.check}: {self.what}: {str(self.entry)[:500]}"
 
 
-def judge(entries, blocks=None, excused=(), slack_s=0.0):
+def judge(entries, blocks=None, excused=(), slack_s=0.0, tally=None):
     """Returns every broken promise. `blocks` has the bytes behind some digests. A call may be
-    `slack_s` later than is promised, for a machine that runs other tests too."""
+    `slack_s` later than is promised, for a machine that runs other tests too. The
+    counter `tally` gets how often each promise was put to the test."""
     if unknown := set(excused) - set(CHECKS):
         raise ValueError(f"there is no check {unknown}")
-    history = History(entries, blocks or {}, slack_s)
+    history = History(entries, blocks or {}, slack_s, tally)
     return [
         Finding(name, what, entry)
         for name, check in CHECKS.items()

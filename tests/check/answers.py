@@ -1,28 +1,31 @@
 """A negative answer is about the node that gives it, and must be true of that node."""
 
+from collections import defaultdict
+
 from .custody import debts_by_root
 from .history import process_of
+from .signatures import shown_headers
 
 
 def a_verdict_never_goes_back(history):
     """A process that has called a retained block available or invalid goes on doing so."""
-    debts, verdicts, slots = debts_by_root(history), {}, {}
-    for call in history.successes("publish", "write_stream"):
-        slots[call["said"]["root"]] = max(call["slot"], slots.get(call["said"]["root"], 0))
-    for entry in history.events("announced"):
-        slots.setdefault(entry["event"]["root"], entry["event"]["slot"])
+    debts, verdicts, sights = debts_by_root(history), {}, defaultdict(list)
+    for entry, header in shown_headers(history):
+        sights[header["root"]].append((entry, header["slot"]))
 
     def is_retained(call):
-        root, rules = call["root"], history.rules_of(call)
-        if root in slots:
-            slot = history.highest_slot(rules, call["end"]) + 1
-            return slot < rules.first_slot_without(slots[root])
+        """Bytes that are published again stay longer only where the later header has arrived."""
+        root, process = call["root"], process_of(call)
+        if seen := [(it, slot) for it, slot in sights[root] if it["t"] < call["end"]]:
+            own = [slot for it, slot in seen if process_of(it) == process and it["end"] < call["t"]]
+            return history.is_retained(max([min(slot for _, slot in seen), *own]), call)
         return any(call["end"] + 1 < debt.until for debt in debts.get(root, []))
 
     for call in history.answers("get"):
         status = 200 if call["status"] == 206 else call["status"]
         if status in (200, 422):
             first, _ = verdicts.setdefault((process_of(call), call["root"]), (status, call))
+            history.tally["verdicts"] += 1
             if first != status:
                 yield call, f"this process has answered {first}"
         elif status == 404 and (process_of(call), call["root"]) in verdicts:
@@ -37,7 +40,60 @@ def expired_needs_a_named_old_slot(history):
         if "expired" not in (call.get("error"), call["said"].get("verdict")):
             continue
         rules = history.rules_of(call)
+        history.tally["expired"] += 1
         if call["slot"] is None:
             yield call, "the call names no slot"
         elif history.highest_slot(rules, call["end"]) < rules.first_slot_without(call["slot"]):
             yield call, "the slot is retained"
+
+
+def abandoned_needs_a_withdrawal_or_another_block(history):
+    """A stream is withdrawn if its writer drops it or its node refuses it. A crash is neither."""
+    signed = {(it["proposer"], it["slot"]) for _, it in shown_headers(history)}
+    stopped = {process_of(it) for it in history.of("stop") if it["signal"] == "SIGTERM"}
+
+    def may_be_withdrawn(stream, by):
+        if stream["status"] is not None:
+            return stream["status"] != 200 and stream["error"] != "not_dispersed"
+        # A node that refuses a stream may reset its connection before the reply is read.
+        is_unread = "finished" in stream and history.was_running(stream)
+        return stream.get("abandoned", by) < by or is_unread or process_of(stream) in stopped
+
+    for call in history.successes("read_stream"):
+        history.tally[f"readers told {call['said'].get('verdict')}"] += 1
+        if call["said"].get("verdict") != "abandoned":
+            continue
+        turn = call["query"].get("proposer") or min(history.proposers(call["slot"])), call["slot"]
+        offers = [it for it in history.offers[turn] if it["t"] < call["end"]]
+        streams = [it for it in offers if it["route"] == "write_stream"]
+        if call["said"]["reason"] == "withdrawn":
+            if not any(may_be_withdrawn(it, call["end"]) for it in streams):
+                yield call, "no stream of this turn was withdrawn"
+        elif not streams or len(offers) < 2 or turn not in signed:
+            yield call, "this turn has no stream and other block"
+
+
+def a_node_that_has_heard_nobody_denies_nothing(history):
+    """A process that is cut off from its start is not ready, and may only say "ask again"."""
+    for alone in history.of("alone"):
+        for call in history.answers("get", "header", "list", "ready", "read_stream"):
+            if process_of(call) != process_of(alone) or call["end"] > alone["end"]:
+                continue
+            history.tally["asked of a node alone"] += call["status"] is not None
+            said = call["said"]
+            if "missing" in (call.get("error"), said.get("verdict")) or said.get("unheard"):
+                yield call, "it has heard no peer since its start"
+            elif (call["route"], call["status"]) == ("ready", 200):
+                yield call, "it is ready, and has heard no peer since its start"
+
+
+def refusals_name_their_cause(history):
+    for call in history.answers():
+        said = call["said"]
+        is_read = call["route"] in ("get", "header", "list") and call.get("error") == "catching_up"
+        if is_read or call.get("error") == "not_ready":
+            history.tally["ask again"] += 1
+            if not said.get("reason"):
+                yield call, "it gives no reason"
+        elif call["status"] == 500:
+            yield call, "no route has this status"

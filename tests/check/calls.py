@@ -12,6 +12,8 @@ ROUTES = {
     "get": r"GET /v1/blocks/(?P<root>\w+)",
     "header": r"GET /v1/blocks/(?P<root>\w+)/header",
     "certificate": r"GET /v1/blocks/(?P<root>\w+)/certificate",
+    "verify": r"POST /v1/certificates/verify",
+    "ready": r"GET /readyz",
     "custody": r"GET /v1/blocks/(?P<root>\w+)/custody",
     "chunk": r"GET /v1/blocks/(?P<root>\w+)/chunks/(?P<index>\d+)",
 }

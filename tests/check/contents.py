@@ -19,6 +19,7 @@ def bytes_match_their_root(history):
     """All calls agree, and the blocks that the record has whole are encoded anew."""
     digests, roots = {}, {}
     for call, root, digest in roots_and_digests(history):
+        history.tally["bytes"] += 1
         if digest not in roots and digest in history.blocks:
             roots[digest] = commitment.root_of(history.blocks[digest])
         if roots.setdefault(digest, root) != root:
@@ -29,6 +30,7 @@ def bytes_match_their_root(history):
 
 def chunks_are_proven(history):
     for call in history.successes("chunk"):
+        history.tally["chunks"] += 1
         layout = commitment.Layout(call["said"]["block_bytes"])
         tree, chunk, proof = (bytes.fromhex(call["said"][it]) for it in ("tree", "chunk", "proof"))
         is_proven = commitment.chunk_is_proven(layout, tree, call["index"], chunk, proof)

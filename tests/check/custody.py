@@ -87,6 +87,9 @@ def confirmed_data_is_served(history):
     """A node may say "ask again", but never that it lacks what it owes."""
     debts = debts_by_root(history)
     for call in history.answers("get", "chunk", "custody"):
+        history.tally["asked of a debtor"] += any(
+            debt.binds(history, call) for debt in debts.get(call["root"], [])
+        )
         if call["status"] != 404 and (call["route"], call["status"]) != ("custody", 200):
             continue
         listed = set(call["said"].get("chunks", []))

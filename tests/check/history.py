@@ -3,7 +3,7 @@
 import bisect
 import itertools
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from functools import cached_property
 
 from .calls import parsed
@@ -33,8 +33,9 @@ def process_of(entry):
 
 
 class History:
-    def __init__(self, entries, blocks, slack_s):
+    def __init__(self, entries, blocks, slack_s, tally=None):
         self.blocks, self.slack_s = blocks, slack_s
+        self.tally = Counter() if tally is None else tally
         self._kinds, self._routes = defaultdict(list), defaultdict(list)
         for entry in sorted(entries, key=lambda it: it["t"]):
             entry = parsed(entry) if entry["kind"] == "call" else entry
@@ -97,6 +98,24 @@ class History:
         times, slots = self._told
         ahead_s = max((it["seconds"] for it in self.of("skew") if it["t"] <= time), default=0)
         return max(slots[bisect.bisect(times, time)], rules.slot_by_clock(time + max(0, ahead_s)))
+
+    def is_retained(self, slot, call):
+        """The last slot is left out, since a call takes time to reach its node."""
+        rules = self.rules_of(call)
+        return self.highest_slot(rules, call["end"]) + 1 < rules.first_slot_without(slot)
+
+    def proposers(self, slot):
+        """By docs/proposers.md, for listed turns."""
+        turns, count = (self.of("schedule")[0][it] for it in ("turns", "per_slot"))
+        return {turns[(slot * count + nth) % len(turns)] for nth in range(count)}
+
+    @cached_property
+    def offers(self):
+        """The publishes and streams, by key and slot."""
+        offers = defaultdict(list)
+        for call in self.calls("publish", "write_stream"):
+            offers[self.key_of(call), call["slot"]].append(call)
+        return offers
 
     # Faults.
 

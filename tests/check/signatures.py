@@ -3,9 +3,10 @@
 from collections import defaultdict
 
 from .contents import roots_and_digests
+from .history import process_of
 
 
-def _headers(history):
+def shown_headers(history):
     """Every sight of a signed header: the entry, and an object with its proposer, slot and root."""
     for call in history.successes("publish", "write_stream"):
         yield call, {**call["said"], "proposer": history.key_of(call)}
@@ -25,7 +26,7 @@ def one_block_for_a_key_and_slot(history):
     """A publish that gave up waiting for receipts has signed too, and names no root."""
     digests = {root: digest for _, root, digest in roots_and_digests(history)}
     signed_roots, signed_digests = defaultdict(set), defaultdict(set)
-    for entry, header in _headers(history):
+    for entry, header in shown_headers(history):
         if header["proposer"] in history.liars:
             continue
         turn = header["proposer"], header["slot"]
@@ -33,6 +34,10 @@ def one_block_for_a_key_and_slot(history):
         signed_digests[turn] |= {digests.get(header["root"])} - {None}
         if len(signed_roots[turn]) > 1 or header.get("equivocated"):
             yield entry, f"slot {header['slot']} is signed twice: {sorted(signed_roots[turn])}"
+    for turn in signed_roots:
+        processes = {process_of(it) for it in history.offers[turn] if it["status"]}
+        history.tally["signed turns"] += 1
+        history.tally["signed turns offered to several processes"] += len(processes) > 1
     for call in history.calls("publish", "write_stream"):
         if call.get("error") == "not_dispersed" and "sent" in call:
             turn = history.key_of(call), call["slot"]

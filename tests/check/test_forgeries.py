@@ -15,6 +15,7 @@ OTHER_ROOT, FORGERIES = "ab" * 32, []
 def record(network):
     """Validator 0 publishes in slot 1 and streams in slot 2, and validator 1 takes a supply."""
     net = network(4, "--told-slots", "--schedule", 0, "--retained-slots", 100).start()
+    net.record.add("schedule", keys=[it.key for it in net], turns=[net[0].key], per_slot=1)
     net.advance(1)
     net.wait_ready()
     events = [node.events() for node in net]
@@ -217,6 +218,110 @@ def a_node_dies_of_a_signal(f):
 @caught_by("no_node_aborts")
 def a_thread_panics(f):
     f.note("panic", 1, message="")
+
+
+def _unheard(f, **fields):
+    call = f.add(f.last("list"), **fields)
+    call["said"].update(blocks=[], unheard=call["said"]["proposers"])
+    return call
+
+
+@caught_by("a_held_header_is_never_omitted")
+def a_shown_header_goes_missing(f):
+    f.refuse(f.last("header"), "missing")
+
+
+@caught_by("a_held_header_is_never_omitted")
+def a_restart_forgets_the_header_of_a_receipt(f):
+    f.restart(3)
+    _unheard(f, run=2)
+
+
+@caught_by(None)
+def a_wipe_costs_a_header(f):
+    f.note("disk_lost", 3)
+    f.restart(3)
+    _unheard(f, run=2)
+
+
+@caught_by("lists_name_every_proposer")
+def a_proposer_is_neither_listed_nor_unheard(f):
+    f.last("list")["said"]["blocks"].clear()
+
+
+@caught_by("lists_name_every_proposer")
+def a_proposer_is_listed_and_unheard(f):
+    said = f.last("list")["said"]
+    said["unheard"] = said["proposers"]
+
+
+@caught_by("headers_were_asked_for_and_offered")
+def a_header_is_of_another_slot_than_the_named(f):
+    f.last("header")["query"]["slot"] = "2"
+
+
+@caught_by("headers_were_asked_for_and_offered")
+def a_list_has_a_block_that_nobody_offered(f):
+    f.add(f.last("list"), path="/v1/slots/0/blocks")["said"]["slot"] = 0
+
+
+@caught_by("abandoned_needs_a_withdrawal_or_another_block")
+def a_crashed_proposers_stream_is_withdrawn(f):
+    f.add(f.last("write_stream"), 1, path="/v1/slots/3/stream", status=None, said=None)
+    f.entries[-1]["finished"] = f.note("stop", 0, signal="SIGKILL")["t"]
+    f.entries[-2]["end"] = f.entries[-1]["end"]
+    said = {"verdict": "abandoned", "reason": "withdrawn"}
+    f.add(f.last("read_stream"), path="/v1/slots/3/stream", said=said)
+
+
+@caught_by("abandoned_needs_a_withdrawal_or_another_block")
+def a_finished_stream_is_contradicted(f):
+    f.last("read_stream")["said"] = {"verdict": "abandoned", "reason": "contradicted"}
+
+
+@caught_by("a_node_that_has_heard_nobody_denies_nothing")
+def a_node_alone_says_missing(f):
+    alone = f.note("alone", 3)
+    alone["end"] = f.refuse(f.last("header"), "missing", path="/v1/blocks/ab/header")["end"]
+
+
+@caught_by("refusals_name_their_cause")
+def ask_again_has_no_reason(f):
+    f.refuse(f.last("header"), "catching_up", 503)
+
+
+@caught_by("certificates_have_a_third_and_verify")
+def a_certificate_has_one_signer(f):
+    del f.last("publish")["said"]["certificate"]["receipts"][1:]
+
+
+@caught_by("certificates_have_a_third_and_verify")
+def a_certificate_is_refused(f):
+    f.refuse(f.last("publish"), "invalid", 422, path="/v1/certificates/verify")
+
+
+@caught_by("every_key_recovers")
+def a_key_stays_unready(f):
+    f.note("recovery", None, unready={"node 1": None})
+
+
+def _audit_in_vain(f, wiped):
+    for node in wiped:
+        f.note("disk_lost", node)
+    proposer = f.last("header")["said"]["proposer"]
+    f.note("audit", 0, route_asked="get", root=f.published, slot=1, proposer=proposer)
+
+
+@caught_by("confirmed_blocks_outlast_the_faults")
+def a_certified_block_is_lost_beside_one_sound_signer(f):
+    signer = f.last("publish")["said"]["certificate"]["receipts"][0]["signer"]
+    starts = [it for it in f.entries if it["kind"] == "start"]
+    _audit_in_vain(f, [it["node"] for it in starts if it["key"] != signer])
+
+
+@caught_by(None)
+def a_certified_block_is_lost_with_all_disks(f):
+    _audit_in_vain(f, range(4))
 
 
 @pytest.mark.parametrize(("forge", "name"), FORGERIES)

@@ -4,6 +4,7 @@ import functools
 import os
 import re
 import shutil
+from collections import Counter
 
 import pytest
 
@@ -149,7 +150,11 @@ def pytest_pyfunc_call(pyfuncitem):
                 node.note("panic", message=message)
         excused = [mark.args[0] for mark in pyfuncitem.iter_markers("excuse")]
         excused += pyfuncitem.config.option.excuse
-        findings = check.judge(list(net.record.entries), dict(net.record.blocks), excused, SLACK_S)
+        if not pyfuncitem.get_closest_marker("under_load"):
+            excused += check.UNDER_LOAD
+        entries, blocks, tally = list(net.record.entries), dict(net.record.blocks), Counter()
+        findings = check.judge(entries, blocks, excused, SLACK_S, tally)
+        print(f"exercised: {dict(tally)}")
         assert not findings, "the record breaks promises:\n" + "\n".join(map(str, findings[:20]))
     return result
 

@@ -50,6 +50,7 @@ class StreamWriter:
             return self.node.end_call(self.entry, self.connection)
 
     def abandon(self):
+        self.entry["abandoned"] = time.time()
         self.connection.close()
 
 

@@ -1,0 +1,75 @@
+"""Headers and lists say what has arrived at a node: all of it, and nothing else."""
+
+from collections import defaultdict
+
+from .contents import roots_and_digests
+from .custody import debts_by_root
+from .history import process_of
+from .signatures import shown_headers
+
+
+def _omits(call, root, slot, proposer):
+    """Whether the reply denies this header. None if the call does not ask about it."""
+    said = call["said"]
+    if call["route"] == "list":
+        listed = said.get("blocks", [])
+        return not any(it["root"] == root and proposer in (None, it["proposer"]) for it in listed)
+    if call["route"] == "get":
+        return call["error"] == "expired"
+    if call["slot"] not in (None, slot) or call["query"].get("proposer") not in (None, proposer):
+        return None
+    return call["status"] == 404 or said["slot"] < slot
+
+
+def a_held_header_is_never_omitted(history):
+    """A process holds what it has shown. A disk holds the headers of its receipts."""
+    shown, owed = defaultdict(dict), defaultdict(list)
+    for entry, header in sorted(shown_headers(history), key=lambda it: it[0]["end"]):
+        named = header["root"], header["slot"], header["proposer"]
+        for subject in named[:2]:
+            shown[process_of(entry), subject].setdefault(named, entry["end"])
+    for debts in debts_by_root(history).values():
+        for debt in (it for it in debts if it.chunks):
+            owed[debt.node, debt.root].append(debt)
+            owed[debt.node, debt.slot].append(debt)
+    for call in history.answers("header", "list", "get"):
+        if call["status"] not in (200, 404):
+            continue
+        subject = call["root"] or call["slot"]
+        held = {it for it, at in shown[process_of(call), subject].items() if at < call["t"]}
+        debts = [it for it in owed[call["node"], subject] if it.binds(history, call)]
+        held |= {(it.root, it.slot, None) for it in debts}
+        denials = {it: _omits(call, *it) for it in held if history.is_retained(it[1], call)}
+        if call["route"] != "get":
+            history.tally["asked for a held header"] += bool(set(denials.values()) - {None})
+        if omitted := [it for it, is_denied in denials.items() if is_denied]:
+            yield call, f"the node holds {omitted}"
+
+
+def lists_name_every_proposer(history):
+    for call in history.successes("list"):
+        said, proposers = call["said"], history.proposers(call["slot"])
+        named = [*{it["proposer"] for it in said["blocks"]}, *said["unheard"]]
+        history.tally["lists"] += 1
+        history.tally["lists with unheard"] += bool(said["unheard"])
+        if not sorted(named) == sorted(said["proposers"]) == sorted(proposers):
+            yield call, f"the proposers are {proposers}"
+        elif not said["knows_all_proposers"] or said["slot"] != call["slot"]:
+            yield call, "the roster lists this slot's turns"
+
+
+def headers_were_asked_for_and_offered(history):
+    """A header is the one that the call selects, and a client gave its key those bytes for it."""
+    digests = {root: digest for _, root, digest in roots_and_digests(history)}
+    for entry, header in shown_headers(history):
+        history.tally["headers"] += 1
+        offers = history.offers[header["proposer"], header["slot"]]
+        sent = {it.get("sent") for it in offers if it["t"] < entry["end"]} - {None}
+        if not sent or digests.get(header["root"]) not in (None, *sent):
+            yield entry, f"nobody offered {header}"
+        elif header["proposer"] not in history.proposers(header["slot"]):
+            yield entry, "it is out of turn"
+        elif entry.get("route") in ("header", "certificate"):
+            asked = {**entry, "proposer": entry["query"].get("proposer")}
+            if any(asked[it] not in (None, header[it]) for it in ("root", "slot", "proposer")):
+                yield entry, "the call selects another header"
