@@ -93,6 +93,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 
 ## How we know
 
+- [Faults under load, checked against each promise](faults-under-load.md).
 - [The known issues after the ledger](known-issues-after-the-ledger.md), and [earlier ones in figures](known-issues-in-figures.md).
 - [What strict histories still find](what-strict-histories-still-find.md).
 - [A quicker CI](a-quicker-ci.md).

@@ -22,6 +22,7 @@ UNDER_LOAD = {
         certificates.certificates_have_a_third_and_verify,
         recovery.every_key_recovers,
         recovery.confirmed_blocks_outlast_the_faults,
+        recovery.confirmed_blocks_come_in_time,
     )
 }
 CHECKS = UNDER_LOAD | {

@@ -319,6 +319,21 @@ def a_certified_block_is_lost_beside_one_sound_signer(f):
     _audit_in_vain(f, [it["node"] for it in starts if it["key"] != signer])
 
 
+@caught_by("confirmed_blocks_come_in_time")
+def a_certified_block_comes_late(f):
+    _audit_in_vain(f, [])
+    audit = f.entries[-1]
+    audit["end"] += 16
+    audit["end"] = f.add(f.last("get", root=f.published), node=0)["end"]
+
+
+@caught_by("confirmed_blocks_outlast_the_faults")
+def a_block_whose_signers_are_wiped_reaches_only_one_node(f):
+    _audit_in_vain(f, range(4))
+    audit = f.entries[-1]
+    audit["end"] = f.add(f.last("get", root=f.published))["end"]
+
+
 @caught_by(None)
 def a_certified_block_is_lost_with_all_disks(f):
     _audit_in_vain(f, range(4))

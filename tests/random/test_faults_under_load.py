@@ -16,10 +16,9 @@ from rig import happens, in_parallel, require, until
 from rig.etcd import Etcd
 from rig.load import Chain, Load
 from rig.nemesis import Nemesis
-from rig.plugin import SLACK_S
 
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("SEEDS", "0-3").split("-"))
-ROUNDS, FAULTS_S, RECOVERY_S, AUDITED, PATIENCE_S = 3, 30, 90, 30, 12 + SLACK_S
+ROUNDS, FAULTS_S, RECOVERY_S, AUDITED, PATIENCE_S = 3, 30, 90, 30, 60
 
 
 def set_up(network, seed):
@@ -102,7 +101,9 @@ def test_faults_under_load(network, seed):
     for _ in range(ROUNDS):
         nemesis.strike(FAULTS_S)
         confirmed, nodes = set(load.confirmed), recover(net)
-        owed = sorted((it for it in confirmed if it.slot + retained > load.chain.slot + 30), key=str)
+        owed = sorted(
+            (it for it in confirmed if it.slot + retained > load.chain.slot + 30), key=str
+        )
         sample = draw.sample(owed, min(len(owed), AUDITED))
 
         def audit_all(node, sample=sample):

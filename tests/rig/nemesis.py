@@ -14,6 +14,7 @@ MOST_AT_ONCE, MOST_CLONES = 3, 2
 class Nemesis:
     def __init__(self, net, load, etcd, twinned, seed):
         self.net, self.load, self.chain, self.etcd = net, load, load.chain, etcd
+        self.nodes = list(net.nodes)  # A clone joins them once it has started.
         self.twinned, self.draw = twinned, random.Random(f"{seed} faults")
         self.counts, self._backups, self._clones = collections.Counter(), {}, 0
         self.of_a_node = [self.kill, self.kill, self.stop, self.pause, self.pause_machine]
@@ -33,7 +34,7 @@ class Nemesis:
     def strike(self, seconds):
         """Returns once all its faults have ended."""
         end, draw, struck = time.monotonic() + seconds, self.draw, {}
-        for node in self.net.nodes:
+        for node in self.nodes:
             if node not in self._backups or draw.random() < 0.5:
                 self._backups[node] = node.disk.back_up(), node.disk.snapshot()
         while time.monotonic() < end:
@@ -42,7 +43,7 @@ class Nemesis:
                 struck.pop(target).result()
             fault, own = draw.choice(self.of_a_node + self.of_all), random.Random(draw.random())
             needs_twin = fault in (self.fail_over, self.clone) or draw.random() < 0.35
-            nodes = [it for it in self.net.nodes if it.key in self.twinned or not needs_twin]
+            nodes = [it for it in self.nodes if it.key in self.twinned or not needs_twin]
             node, lasts = own.choice(nodes), draw.choice((0.1, 0.5, 1.5, 3, 5, 8, 12))
             if fault == self.fail_over:
                 node = next((it for it in nodes if self._is_active(it, struck)), node)
@@ -115,6 +116,7 @@ class Nemesis:
             assert clone.try_start(seconds=60), f"a clone does not start: {clone.log()[-600:]}"
             self.load.drive(clone)
             self.load.call(clone)
+            self.nodes.append(clone)
 
     def fail_over(self, node, seconds, draw):
         """An operator promotes the twins of a node that is dead, or only seems so."""
@@ -145,7 +147,7 @@ class Nemesis:
             alone["end"] = time.time()
 
     def partition(self, _, seconds, draw):
-        nodes = draw.sample(self.net.nodes, len(self.net.nodes))
+        nodes = draw.sample(self.nodes, len(self.nodes))
         size = draw.randrange(2, len(nodes) - 1)
         with self.net.links.partition(nodes[:size], nodes[size:]):
             time.sleep(seconds * 2)
@@ -155,7 +157,7 @@ class Nemesis:
             time.sleep(seconds)
 
     def cut_etcd(self, node, seconds, draw):
-        self.etcd.cut({node, *draw.sample(self.net.nodes, 2)})
+        self.etcd.cut({node, *draw.sample(self.nodes, 2)})
         time.sleep(seconds)
         self.etcd.heal()
 
