@@ -17,6 +17,8 @@ The verdicts are model-labelled, and come from reading unless a run is named. *J
 
 | what | how |
 |---|---|
+| K20, a ready node's supplies after spells of loss | It was required, and is now expected to fail, so its record is not enforced either. The test is right, and the fault is not fixed. The last release fails it too |
+| A healed partition, the second block after an equivocation, a very slow uplink, and P5c under heavy loss | [These simulations](tests-that-passed-by-their-seeds.md) were required, and are now expected to fail, with the same seeds and limits. The tests are right. The last release fails each on other seeds |
 | "an expired block is called missing", in `histories/model.py` | It excuses a get of under 1 s if any node has been down since the block was made, and every get on a told chain with the default retention |
 | A liar that grants the key to both twins, in the signer's model | Its search of twins that have met promotes no spare before the end, so only the search of twins that have not met can show a second signature |
 | Old tests that forbid *expired* to a get with no slot | No such get can say that now. They were not searched for. The rig's checker, the histories and P5g judge named slots |
@@ -39,9 +41,10 @@ The verdicts are model-labelled, and come from reading unless a run is named. *J
 | P5g; conformance 10a, 10b and streams; the checker in `tests/bugs/ledgers` | Justified. *Expired* needs a named slot, which is stricter. A withdrawal no longer races with its slot's end |
 | Lists and headers, in `histories/answers.py` | Justified. A cut excuses a node for 6 s |
 | `.ci/jobs`, the workflow | Stricter: every S, L and K case runs each time, and a skip can fail the run. Their data is in memory where there is room. C157 now runs only at night |
-| `scenarios/` | Unchanged |
+| M38 | As strict. Its old seed now passes and is required, and another shows the fault. No other scenario has changed, but for the two above |
+| A verdict that goes back, in `tests/check` | Justified. Republished bytes stay longer only where the later header has arrived |
 
-Not compared line by line: the old texts of W95, W132, W138, W176, W197, W203, W205 to W207 and W209, the old launchers' helpers, the golden packets, the fuzzer's scripts and the clients' tests. Wholly new tests were only sampled.
+Not compared line by line: the old launchers' helpers, the golden packets, the fuzzer's scripts and the clients' tests. Wholly new tests were only sampled.
 
 ## The documents
 
