@@ -95,7 +95,7 @@ fn check_heavy_loss(may_break: impl Fn(&str) -> bool) {
         blocks = { count = 2, size_mb = 16 }";
     let outcome = run_seed(text, 0);
     let mut broken = outcome.verdicts.predicates.iter().filter(|it| it.status() == Status::Broken);
-    assert!(broken.all(|it| may_break(&it.id)), "more is broken: {}", outcome.verdicts);
+    assert!(broken.all(|it| may_break(it.id)), "more is broken: {}", outcome.verdicts);
     assert!((1..5).any(|validator| outcome.held_at(validator, 0).is_some()));
     assert_eq!(
         outcome.total(|counters| counters.offences.get(swell_protocol::Offence::BadChunk)),
