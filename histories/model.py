@@ -520,8 +520,9 @@ class Model(World):
         self.counts["judged misses"] += 1
         first, last = node.verdicts.get(block, (float("inf"), 0))
         slots = [slot for slot, _ in self.attempts[block]]
-        # A supply elsewhere after its verdict does not prolong this node's copy.
-        if self.supplied.get(block, first) < first:
+        # A supply elsewhere does not prolong a copy that came earlier, or that came with a header.
+        is_elsewhere = block in node.announced and not self.debts_of(record["node"], block)
+        if self.supplied.get(block, first) < first and not is_elsewhere:
             slots.append(self.height_at(self.supplied[block]) * self.rounds)
         if record["slot"] is None and slots and not self.is_retained(max(slots), record["t"]):
             # Only a get that names a slot can be told that the block has expired.
@@ -548,6 +549,10 @@ class Model(World):
             # A block that another node still has may be arriving, and is then not expired.
             others = range(len(self.nodes))
             may_arrive = any(self.debts_of(it, block, record["t0"]) for it in others)
+            # After a leap, files stay for one more retention. A holder may offer one, and then die.
+            is_on_disk = self.is_retained(latest, record["t0"] - self.retention * self.pace)
+            deaths = (at for it in self.nodes for at, _ in it.stops)
+            may_arrive |= is_on_disk and any(record["t0"] <= at <= record["t"] for at in deaths)
             # A node keeps a block for longer if it has been down since the block was made.
             made = min([*self.attempts[block].values(), self.supplied.get(block, record["t0"])])
             was_down = any(end > made for it in self.nodes for _, end in it.stops)
