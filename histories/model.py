@@ -264,6 +264,7 @@ class Model(World):
         if record["status"] == 200:
             self.learn_root(record)
             self.supplied.setdefault(record["block"], record["t0"])
+            self.suppliers.add((record["node"], record["block"]))
             told = node.told.get(record["run"], 0) // self.rounds
             is_behind = self.is_behind(node, record["run"], record["t0"])
             block = record["block"]
@@ -521,7 +522,8 @@ class Model(World):
         first, last = node.verdicts.get(block, (float("inf"), 0))
         slots = [slot for slot, _ in self.attempts[block]]
         # A supply elsewhere does not prolong a copy that came earlier, or that came with a header.
-        is_elsewhere = block in node.announced and not self.debts_of(record["node"], block)
+        came_with_header = min(node.announced.get(block, {}).values(), default=first + 1) <= first
+        is_elsewhere = came_with_header and (record["node"], block) not in self.suppliers
         if self.supplied.get(block, first) < first and not is_elsewhere:
             slots.append(self.height_at(self.supplied[block]) * self.rounds)
         if record["slot"] is None and slots and not self.is_retained(max(slots), record["t"]):
@@ -549,10 +551,13 @@ class Model(World):
             # A block that another node still has may be arriving, and is then not expired.
             others = range(len(self.nodes))
             may_arrive = any(self.debts_of(it, block, record["t0"]) for it in others)
-            # After a leap, files stay for one more retention. A holder may offer one, and then die.
-            is_on_disk = self.is_retained(latest, record["t0"] - self.retention * self.pace)
-            deaths = (at for it in self.nodes for at, _ in it.stops)
-            may_arrive |= is_on_disk and any(record["t0"] <= at <= record["t"] for at in deaths)
+            # After a leap, files stay for one more retention. A supplier may offer one, and then die.
+            before = record["t0"] - self.retention * self.pace
+            has_leapt = height - self.height_at(before) > 1.25 * self.retention
+            holders = (self.nodes[it] for it in others if (it, block) in self.suppliers)
+            deaths = (at for it in holders if it is not node for at, _ in it.stops)
+            has_died = any(record["t0"] <= at <= record["t"] for at in deaths)
+            may_arrive |= has_leapt and self.is_retained(latest, before) and has_died
             # A node keeps a block for longer if it has been down since the block was made.
             made = min([*self.attempts[block].values(), self.supplied.get(block, record["t0"])])
             was_down = any(end > made for it in self.nodes for _, end in it.stops)

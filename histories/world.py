@@ -106,6 +106,7 @@ class World:
         self.published = collections.defaultdict(dict)  # block: {slot: (when, is certified)}
         self.unrefused = collections.defaultdict(collections.Counter)  # block: {slot: publishes}
         self.supplied = {}  # block: when first
+        self.suppliers = set()  # (node, block)
         self.early_events = collections.defaultdict(list)  # of roots that no call has returned yet
         self.times, self.heights, self.proposers = [], [], {}
         self.cuts = []  # [from when, until when, one side]

@@ -20,7 +20,7 @@ The verdicts are model-labelled, and come from reading unless a run is named. *J
 | K20, a ready node's supplies after spells of loss | It was required, and is now expected to fail, so its record is not enforced either. The test is right, and the fault is not fixed. The last release fails it too |
 | A healed partition, the second block after an equivocation, a very slow uplink, and P5c under heavy loss | [These simulations](tests-that-passed-by-their-seeds.md) were required, and are now expected to fail, with the same seeds and limits. The tests are right. The last release fails each on other seeds |
 | `so_does_every_one_of_150_repairs` | Draw 106 gets 737 kB of padding against 625, and is now an expected failure. The cause is unknown, and `9ef0a9f2` was not compared, so it may be a regression |
-| Two more excuses in `histories/model.py`, after seed 12 failed both checks | A supply at another node no longer prolongs a copy that came with a header. A block that was retained a retention ago may be *missing* if a node died during the get; that the node had offered it is inferred |
+| Two more excuses in `histories/model.py`, after seed 12 failed both checks | A supply at another node no longer prolongs a copy that came with a header. Just after a leap, a block may be *missing* if its supplier died during the get. No offer is recorded there, so a stale `progress.offered` in the product is not ruled out |
 | "an expired block is called missing", in `histories/model.py` | It excuses a get of under 1 s if any node has been down since the block was made, and every get on a told chain with the default retention |
 | A liar that grants the key to both twins, in the signer's model | Its search of twins that have met promotes no spare before the end, so only the search of twins that have not met can show a second signature |
 | Old tests that forbid *expired* to a get with no slot | No such get can say that now. They were not searched for. The rig's checker, the histories and P5g judge named slots |
