@@ -70,7 +70,18 @@ fn a_hundred_seeds_with_supplies_drains_and_new_disks_break_no_promise() {
     let report = |seed, verdicts: &_| eprintln!("seed {seed}:\n{verdicts}");
     let findings = search(10_000_000..10_000_100, rayon::current_num_threads().min(8), report);
     assert_eq!(findings.failed, [0; 0]);
-    assert!(["P5d", "P5e", "P5f", "P5g"].iter().all(|id| findings.exercised[id] >= 15));
+    assert!(["P5d", "P5e", "P5f"].iter().all(|id| findings.exercised[id] >= 15));
+    // Only a get that names its slot can end with "expired". So the seeds with short slots whose gets name none run with names too.
+    let unnamed = (10_000_000..10_000_100).map(scenario).filter(|it| !it.node.gets_name_slots);
+    let short = Vec::from_iter(unnamed.filter(|it| it.node.slot_s < 1.0));
+    let named = short.into_par_iter().filter_map(|mut scenario| {
+        scenario.node.gets_name_slots = true;
+        let plan = Plan::resolve(&scenario, Overrides::default()).ok()?;
+        let verdicts = check(&Simulation::new(plan).run());
+        assert!(!verdicts.broken(), "{}:\n{verdicts}", scenario.name);
+        (verdicts.get("P5g").unwrap().cases > 0).then_some(())
+    });
+    assert!(findings.exercised["P5g"] as usize + named.count() >= 15);
 }
 
 /// The seeds from 500,000 on, where no node has a whole block on its disk.
