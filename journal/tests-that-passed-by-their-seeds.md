@@ -5,7 +5,7 @@ Each was run on more seeds, with the release `9ef0a9f2` and with the new build. 
 
 | test | seeds that fail: release | new | now |
 |---|---|---|---|
-| `a_long_backlog_does_not_start_all_at_once_…` | 3 of 24 | 2 of 24 | required; mended in part |
+| `a_long_backlog_does_not_start_all_at_once_…` | 3 of 24 | 2 of 24 | `known_issue_m47_…` |
 | `live_blocks_are_on_time_while_a_healed_partition_catches_up` | 4 of 10 | 4 of 10 | `known_issue_n_heal1_…` |
 | `attacks/the-second-block-after-an-equivocation` | 4 of 12 | 4 of 12 | `N-tests1-a-block-beside-two-contested-ones` |
 | `links/a-very-slow-uplink-and-its-own-queue` | 9 of 60 | 14 of 60 | `N-cap1-a-very-slow-uplink-and-its-own-queue` |
@@ -18,14 +18,14 @@ The expected failures keep their seeds, workloads and limits.
 A node on 4 Mbps had eight old blocks under way at once, for 12 to 18 s each. One more started every 2 s at most, whether or not any had ended.
 They starved each other and were rescued, and a live block then had two fifths of the link. Old blocks call off their requests only once a live one has two thirds, so it stayed there.
 
-Now none starts on a busy link while four are gaining chunks and are owed more than their window.
+**Tried, and undone:** none starts on a busy link while four are gaining chunks and are owed more than their window.
 
 | the slowest live block, in s | seed 1 | 2 | 6 | 9 | 10 | the other five |
 |---|---|---|---|---|---|---|
 | before | 4.50 | 5.86 | 1.93 | 3.19 | 2.93 | up to 2.12 |
 | after | 2.69 | 1.82 | 3.78 | 3.92 | 2.45 | up to 2.22 |
 
-**That shortens the tail, and does not remove it.** Two seeds of ten pass 3.5 s either way.
+That shortened the tail, but two seeds of ten passed 3.5 s either way. It also let a liar's trickling decoys keep a block from starting, as `more_old_decoys_than_may_step_aside_…` showed.
 
 Also tried, on seed 1 alone: old blocks call off their requests once a live one is too slow for its deadline. From its first second on, that gave 3.21 s alone and 2.01 s with the limit of four.
 From half a second on, it gave 5.33 and 1.87 s. It acts wherever a node catches up, and a liar's trickling block could set it off. It was not swept, and is not kept. It is the next thing to try.

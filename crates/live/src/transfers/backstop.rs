@@ -88,8 +88,7 @@ impl Transfers {
         self.room >= Room::ForOverdue
     }
 
-    /// True if the link is busy, old blocks are owed more than their window of so many bytes, and one has only just started
-    /// or enough are coming in to share the window.
+    /// True if the link is busy, old blocks are owed more than their window of so many bytes, and one has only just started.
     ///
     /// A rescue's trials take none of the window, so that can seem free on a full link. If a whole backlog started then,
     /// each block would be starved by the others, and be rescued too. So they start no faster than the window carries them.
@@ -105,9 +104,8 @@ impl Transfers {
             let windows = it.held().layout().block_bytes() as f64 / window_bytes.max(1) as f64;
             it.age(now) < DEADLINE.min(millis(windows * self.tuning.fetcher.window_ms))
         };
-        let gaining = old().filter(|it| now - it.gained_at() < DEADLINE).count();
         self.budget.is_busy()
-            && (old().any(is_new) || gaining >= MAX_SHARING)
+            && old().any(is_new)
             && old().map(owed_bytes).sum::<usize>() > window_bytes
     }
 
