@@ -122,7 +122,7 @@ impl<'a> Knowledge<'a> {
         first([
             (self.custody.keeper().is_paused(self.now), Reason::Paused),
             (view.has_left, Reason::LeftSet),
-            (self.is_follower && !self.live.has_sources(), Reason::NoUpstream),
+            (self.has_no_upstream(), Reason::NoUpstream),
             (
                 !self.is_follower && view.is_partitioned && !quorum::is_own(members),
                 Reason::NoQuorum,
@@ -130,6 +130,11 @@ impl<'a> Knowledge<'a> {
             (is_ahead && !self.is_caught_up(), Reason::Ahead),
             (self.is_follower && view.is_partitioned, Reason::UpstreamNotReady),
         ])
+    }
+
+    /// True at a follower that hears none of its upstreams. Its links notice that before custody does.
+    fn has_no_upstream(&self) -> bool {
+        self.is_follower && !self.live.has_sources()
     }
 
     pub fn is_caught_up(&self) -> bool {
@@ -169,6 +174,9 @@ impl<'a> Knowledge<'a> {
         self.custody
             .knows_headers(self.now, self.members(), Slot::MAX)
             .map_err(|it| self.explain(it))?;
+        if self.has_no_upstream() {
+            return Err(self.cause_of_doubt());
+        }
         if self.needs_lists(asked_at) { Err(Reason::ReadingLists) } else { Ok(()) }
     }
 
@@ -206,7 +214,7 @@ impl<'a> Knowledge<'a> {
         // No block could have come to these. A validator that is cut off still gets those of its own side.
         let is_deaf = self.signer.is_standby(self.now)
             || self.custody.keeper().is_paused(self.now)
-            || (self.is_follower && !self.live.has_sources());
+            || self.has_no_upstream();
         match absence {
             Absence::Held => Err(Reason::Unreadable),
             Absence::CatchingUp => Err(self.cause_of_doubt()),
