@@ -19,6 +19,7 @@ The verdicts are model-labelled, and come from reading unless a run is named. *J
 |---|---|
 | K20, a ready node's supplies after spells of loss | It was required, and is now expected to fail, so its record is not enforced either. The test is right, and the fault is not fixed. The last release fails it too |
 | A healed partition, the second block after an equivocation, a very slow uplink, and P5c under heavy loss | [These simulations](tests-that-passed-by-their-seeds.md) were required, and are now expected to fail, with the same seeds and limits. The tests are right. The last release fails each on other seeds |
+| A long backlog (`m47`), and padding at one validator of 64 (`n_train2`) | Both were required, and are now expected to fail. These two changes had no review. `9ef0a9f2` was not compared for the second |
 | `so_does_every_one_of_150_repairs` | Draw 106 gets 737 kB of padding against 625, and is now an expected failure. The cause is unknown, and `9ef0a9f2` was not compared, so it may be a regression |
 | Two more excuses in `histories/model.py`, after seed 12 failed both checks | A supply at another node no longer prolongs a copy that came with a header. Just after a leap, a block may be *missing* if its supplier died during the get. No offer is recorded there, so a stale `progress.offered` in the product is not ruled out |
 | "an expired block is called missing", in `histories/model.py` | It excuses a get of under 1 s if any node has been down since the block was made, and every get on a told chain with the default retention |

@@ -84,3 +84,16 @@ A proposer among four restarts at once, with slots of 1 s by the clock. The time
 
 The larger costs are in availability, and each bug's file has its own. A key that crashes waits up to 22 s on another host, and keys with spares can stop while their voters cannot rule out a partition.
 A denial of a header takes a quorum's fresh lists. Sequential calls for a past header among seven validators fell from about 1,300 a second to 22.
+
+## Since 9ef0a9f2
+
+Local answers, the guards and wire 5 together, at `e14724d0`. Release builds ran `swell testnet` and three blocks of `brief-storm` alternately, on 32 cores, with one fresh seed for each pair. The host was noisy in the last new run of each.
+
+| | 9ef0a9f2 | e14724d0 |
+|---|---|---|
+| calm p99, s | 0.932, 0.939, 0.959 | 0.922, 0.950, 0.970 |
+| storm p99, s | 1.993, 2.000, 1.989 | 2.000, 2.023, 2.023 |
+| late pairs of 207 in the storm | 0, 3, 0 | 2, 40, 36 |
+| CPU for a node and a block in the storm, ms | 191, 169, 183 | 214, 177, 223 |
+
+The storm is slower in every pair. The cause is not traced, and the changes were not timed one by one.
