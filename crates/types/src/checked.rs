@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use swell_codec::Commitment;
 
+use crate::wire::addresses::AddressRecord;
 use crate::{BlobHeader, ChainId, Config, Content, Header, Slice, Slot};
 
 /// All the signatures in it are those of the key that it names.
@@ -59,5 +60,12 @@ impl Checked<Arc<BlobHeader>> {
     pub fn sign_slice(config: &Config, slot: Slot, commitment: Commitment, slice: Slice) -> Self {
         let content = Content::Slice(slice);
         Self(Arc::new(BlobHeader::sign(&config.chain, &config.key, slot, commitment, content)))
+    }
+}
+
+impl Checked<AddressRecord> {
+    /// Checks an address record's signature against the key that it names.
+    pub fn record(record: AddressRecord, chain: &ChainId) -> Option<Self> {
+        record.is_signed(chain).then_some(Self(record))
     }
 }

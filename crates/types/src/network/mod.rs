@@ -9,6 +9,7 @@ mod keys;
 mod lanes;
 mod roster;
 mod schedule;
+mod scope;
 
 pub use address::{BadAddress, check_address};
 pub(crate) use bls::ProvenKey;
@@ -21,6 +22,7 @@ pub use lanes::Lanes;
 pub use lanes::Seat;
 pub use roster::{BYTES_PER_MBIT, BadEntry, Roster, RosterError, Validator};
 pub use schedule::{Consecutive, Listed, ProposersPerSlot, Schedule, StakeWeighted, Told};
+pub use scope::{DialPolicy, Scope};
 
 #[cfg(test)]
 mod tests;

@@ -7,6 +7,7 @@
 //! The wire can grow without a new version. Each message and section carries its length, so a receiver skips the kinds
 //! and the last fields that it does not know. A change that both ends must have is a [`Feature`].
 
+pub mod addresses;
 mod certify;
 mod control;
 mod deputy;
