@@ -529,7 +529,9 @@ async fn a_restart_finds_a_block_of_a_true_slot_that_was_saved_after_a_false_jum
     nodes[1].advance_slot(230).await.unwrap();
     assert!(nodes[1].custody(root).unwrap().is_empty());
     nodes[1].set_proposer(145, key(0).public()).await.unwrap();
-    eventually(async || nodes[1].header(root).await.is_ok_and(|it| it.is_some())).await;
+    // A node that is ahead of its peers cannot say which of a root's headers is the latest.
+    eventually(async || nodes[1].header_of_slot(root, 145).await.is_ok_and(|it| it.is_some()))
+        .await;
     assert_everywhere(&nodes, root, &bytes).await;
     eventually(async || nodes[1].custody(root).is_ok_and(|it| !it.is_empty())).await;
     for slot in [245, 260] {
