@@ -23,7 +23,7 @@ struct Pair {
     delivered_s: f64,
 }
 
-pub(super) fn print(window: &Window, in_detail: bool) {
+pub(super) fn print(window: &Window) {
     let block = &window.stage.plan.blocks[window.block];
     let mut pairs = pairs(window);
     pairs.sort_by(|a, b| a.delivered_s.total_cmp(&b.delivered_s));
@@ -38,7 +38,7 @@ pub(super) fn print(window: &Window, in_detail: bool) {
         pairs.iter().filter(|pair| pair.delivered_s > deadline_s).count(),
         pairs.len(),
     );
-    if in_detail {
+    if window.stage.is_diagnosed {
         if has_items_ahead(window) {
             eprintln!("  bytes below include the items of the slots on either side");
         }
@@ -186,7 +186,12 @@ fn pairs(window: &Window) -> Vec<Pair> {
         let mut pair =
             Pair { validator, first_chunk_s: never, k_chunks_s: never, delivered_s: never };
         let since = |t_s: Option<f64>| t_s.map_or(never, |t_s| t_s - start_s);
-        for Record { t_s, event, .. } in window.machines[validator].client.records.iter().rev() {
+        let records = &window.machines[validator].client.records;
+        for Record { t_s, event, .. } in &records[records.partition_point(|it| it.t_s < start_s)..]
+        {
+            if pair.delivered_s < never && pair.k_chunks_s < never {
+                break;
+            }
             match *event {
                 Event::GetEnd { root, answer } if Some(root) == wanted && *t_s >= start_s => {
                     pair.delivered_s =

@@ -6,7 +6,7 @@
 //! | module | what it plays |
 //! |---|---|
 //! | `world`, `roll` | the harness: the plan's steps and blocks, and the operator who replaces disks |
-//! | `ticker`, `post` | time and the network: the machines that are due, and the datagrams between them |
+//! | `ticker`, `post`, `cores` | time and the network: the machines that are due, the datagrams between them, and the threads that run them |
 //! | `machine` | one validator: `wire`, `disk` and `client`, and a `process` while it is up |
 //! | `bottlenecks`, `bulk` | the caps that several machines share, and TCP on one machine's link |
 //! | `process` | the node around the engine, with `transport` for QUIC and `cost` for CPU time |
@@ -21,6 +21,7 @@ mod bottlenecks;
 mod bulk;
 mod client;
 mod clock;
+mod cores;
 mod cost;
 mod diagnose;
 mod disk;
@@ -57,6 +58,7 @@ use crate::history::{History, Run, Runner, Signed};
 use crate::links::Routes;
 use crate::plan::{Condition, Overrides, Plan, Slots, Workload};
 use crate::scenario::Scenario;
+use cores::Cores;
 use library::Library;
 use world::World;
 
@@ -116,11 +118,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut simulation = Simulation::new(plan);
     simulation.is_exact |= args.exact;
     simulation.traced = args.trace;
+    simulation.is_diagnosed = args.diagnose;
     if args.trace.is_some() {
         trace::print_decisions();
     }
     let started = Instant::now();
-    let history = simulation.watch(&mut |window| diagnose::print(&window, args.diagnose));
+    let history = simulation.watch(&mut |window| diagnose::print(&window));
     let (virtual_s, wall_s) = (history.run.plan.end.as_secs_f64(), started.elapsed().as_secs_f64());
     eprintln!("simulated {virtual_s:.0} s in {wall_s:.1} s");
     let run_dir = args.out.unwrap_or_else(|| format!("runs/{}-sim", history.run.plan.name).into());
@@ -155,6 +158,8 @@ pub struct Simulation {
     is_exact: bool,
     wrapper: Option<Wrapper>,
     traced: Option<usize>,
+    is_diagnosed: bool,
+    cores: fn() -> Cores,
 }
 
 impl Simulation {
@@ -162,12 +167,24 @@ impl Simulation {
     pub fn new(plan: Plan) -> Self {
         let slot_bytes = plan.max_block_bytes() * plan.proposers_per_slot;
         let is_exact = plan.validators.len() * slot_bytes <= EXACT_BYTES;
-        Self { plan, is_exact, wrapper: None, traced: None }
+        Self {
+            plan,
+            is_exact,
+            wrapper: None,
+            traced: None,
+            is_diagnosed: false,
+            cores: Cores::idle,
+        }
     }
 
     /// Overrides the choice of whether every node parses, rebuilds and stores for itself.
     pub fn exact(self, is_exact: bool) -> Self {
         Self { is_exact, ..self }
+    }
+
+    /// Uses all the threads of the current pool, and not only those that have an idle core.
+    pub fn on_all_threads(self) -> Self {
+        Self { cores: Cores::all, ..self }
     }
 
     /// Has every process's swarm wrapped as it starts, so that a test can watch it or plant a bug.
@@ -185,9 +202,9 @@ impl Simulation {
     }
 
     fn watch(self, watch: &mut dyn FnMut(world::Window)) -> History {
-        let Self { plan, is_exact, wrapper, traced } = self;
+        let Self { plan, is_exact, wrapper, traced, is_diagnosed, cores } = self;
         let last_named = Arc::new(AtomicU64::new(0));
-        let mut world = World::new(Stage {
+        let stage = Stage {
             chain: Chain::known_until(&plan, &last_named),
             last_named,
             foreseen: Chain::of(&plan),
@@ -201,7 +218,9 @@ impl Simulation {
             is_exact,
             wrapper,
             traced,
-        });
+            is_diagnosed,
+        };
+        let mut world = World::new(stage, cores());
         world.run(watch);
         let run = Run { runner: Runner::Simulator, stretch: 1.0, parts: 1, plan };
         History::new(run, world.records())
@@ -228,6 +247,8 @@ struct Stage {
     is_exact: bool,
     wrapper: Option<Wrapper>,
     traced: Option<usize>,
+    /// Whether each block's account needs every node's counters, and not only its proposer's.
+    is_diagnosed: bool,
 }
 
 impl Stage {

@@ -1,22 +1,15 @@
-//! Datagrams that are crossing the network, filed by the tick and the place that will see them.
+//! Datagrams that are crossing the network, filed by the tick that will see them.
 //!
 //! Each thread files what its machines send in a [`Post`] of its own, so sending takes no lock. A
-//! place is a bottleneck, or a group of machines: a bag for each machine and tick would be too many
-//! for the processor's cache. Arrivals are put in order when they are taken out, so which thread
-//! carried one leaves no trace.
+//! bag for each machine and tick would be too many for the processor's cache, so all machines share one.
+//! Arrivals are put in order when they are taken out, so which thread carried one leaves no trace.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::transport::Frame;
 use super::wire::tick_at;
 use crate::links::Packet;
-use crate::plan::Plan;
-
-/// With several threads, each has about so many groups, so that they end a tick together.
-const GROUPS_PER_THREAD: usize = 4;
-/// A smaller group is not worth a bag.
-const MIN_GROUP_MACHINES: usize = 4;
 
 /// One datagram.
 pub(super) struct Flight {
@@ -44,54 +37,46 @@ pub(super) fn sort(bag: &mut Bag) {
     bag.sort_unstable_by_key(|flight| (flight.arrives, flight.from, flight.number));
 }
 
-/// How many consecutive machines make a group.
-pub(super) fn group_machines(plan: &Plan) -> usize {
-    let groups = 1 + GROUPS_PER_THREAD * (rayon::current_num_threads() - 1);
-    plan.validators.len().div_ceil(groups).max(MIN_GROUP_MACHINES)
-}
-
+#[derive(Default)]
 pub(super) struct Post {
-    group_machines: usize,
-    groups: usize,
-    bottlenecks: usize,
-    /// For each tick, a bag for each group and then one for each bottleneck.
-    ticks: BTreeMap<u64, Vec<Bag>>,
+    /// The last tick that was delivered.
+    tick: u64,
+    /// What reaches the machines at that tick, which may be run again, and at each later one.
+    for_machines: VecDeque<Bag>,
+    /// By tick and bottleneck.
+    for_bottlenecks: BTreeMap<(u64, usize), Bag>,
 }
 
 impl Post {
-    pub fn new(plan: &Plan) -> Self {
-        let group_machines = group_machines(plan);
-        Self {
-            group_machines,
-            groups: plan.validators.len().div_ceil(group_machines),
-            bottlenecks: plan.network.bottlenecks.len(),
-            ticks: BTreeMap::new(),
-        }
-    }
-
     /// The first tick at which anything arrives.
     pub fn first_tick(&self) -> Option<u64> {
-        self.ticks.keys().next().copied()
+        let ahead = self.for_machines.iter().position(|bag| !bag.is_empty());
+        let at_bottleneck = self.for_bottlenecks.keys().next().map(|&(tick, _)| tick);
+        ahead.map(|ahead| self.tick + ahead as u64).into_iter().chain(at_bottleneck).min()
     }
 
     /// Files a datagram for a bottleneck, or with `None` for its receiver.
     pub fn send(&mut self, bottleneck: Option<usize>, flight: Flight) {
-        let place = match bottleneck {
-            Some(index) => self.groups + index,
-            None => usize::from(flight.to) / self.group_machines,
-        };
-        let empty = || (0..self.groups + self.bottlenecks).map(|_| Bag::new()).collect();
-        self.ticks.entry(tick_at(flight.arrives)).or_insert_with(empty)[place].push(flight);
+        let tick = tick_at(flight.arrives);
+        if let Some(index) = bottleneck {
+            return self.for_bottlenecks.entry((tick, index)).or_default().push(flight);
+        }
+        let ahead = (tick - self.tick) as usize;
+        if ahead >= self.for_machines.len() {
+            self.for_machines.resize_with(ahead + 1, Bag::new);
+        }
+        self.for_machines[ahead].push(flight);
     }
 
     /// Takes out what reaches a bottleneck at this tick.
     pub fn take_for_bottleneck(&mut self, tick: u64, index: usize) -> Bag {
-        let bags = self.ticks.get_mut(&tick);
-        bags.map(|bags| std::mem::take(&mut bags[self.groups + index])).unwrap_or_default()
+        self.for_bottlenecks.remove(&(tick, index)).unwrap_or_default()
     }
 
-    /// Takes out each group's bag for this tick, if there are any. The bottlenecks must have had theirs.
-    pub fn take_for_groups(&mut self, tick: u64) -> Option<Vec<Bag>> {
-        self.ticks.remove(&tick)
+    /// Takes out what reaches the machines at this tick. The bottlenecks must have had theirs.
+    pub fn take_for_machines(&mut self, tick: u64) -> Bag {
+        let passed = (tick - std::mem::replace(&mut self.tick, tick)) as usize;
+        self.for_machines.drain(..passed.min(self.for_machines.len()));
+        self.for_machines.front_mut().map(std::mem::take).unwrap_or_default()
     }
 }

@@ -7,53 +7,46 @@ use std::sync::Mutex;
 
 use super::Stage;
 use super::bottlenecks::Bottlenecks;
+use super::cores::Cores;
 use super::machine::Machine;
 use super::post::{self, Bag, Post};
 
 /// A tick gets one thread for this many due machines and datagrams: under a millisecond
 /// of work. Waking every thread for every tick would spend more on waking than on working.
 const WORK_PER_THREAD: usize = 64;
+/// With several threads, each has about so many groups of machines, so that they end a tick together.
+const GROUPS_PER_THREAD: usize = 4;
 
 pub(super) struct Ticker {
     bottlenecks: Bottlenecks,
+    cores: Cores,
     /// The first is the calling thread's.
     workers: Vec<Worker>,
     /// Each machine's [next tick](Machine::next_tick), so that an idle one's memory is not touched.
     wakes: Vec<u64>,
-    group_machines: usize,
+    /// What reaches each machine in this tick.
+    arrivals: Vec<Bag>,
 }
 
 /// What one thread works with.
+#[derive(Default)]
 struct Worker {
     post: Post,
-    /// The arrivals at each machine of the group that it is running.
-    arrivals: Vec<Bag>,
     /// The machines that it ran in this tick, and that the plan says die now.
     doomed: Vec<usize>,
 }
 
-/// Consecutive machines, with their arrivals from each thread's post.
-struct Group<'a> {
-    first: usize,
-    machines: &'a mut [Machine],
-    wakes: &'a mut [u64],
-    bags: Vec<Bag>,
-}
+/// Consecutive machines, with their wakes and their arrivals.
+type Group<'a> = ((&'a mut [Machine], &'a mut [u64]), &'a mut [Bag]);
 
 impl Ticker {
-    pub fn new(stage: &Stage, machines: &[Machine]) -> Self {
-        let group_machines = post::group_machines(&stage.plan);
-        let worker = |_| Worker {
-            post: Post::new(&stage.plan),
-            arrivals: (0..group_machines).map(|_| Bag::new()).collect(),
-            doomed: Vec::new(),
-        };
-        let threads = rayon::current_num_threads().min(machines.len().div_ceil(group_machines));
+    pub fn new(stage: &Stage, machines: &[Machine], cores: Cores) -> Self {
         Self {
             bottlenecks: Bottlenecks::new(&stage.plan),
-            workers: (0..threads).map(worker).collect(),
+            workers: (0..cores.most()).map(|_| Worker::default()).collect(),
+            cores,
             wakes: machines.iter().map(Machine::next_tick).collect(),
-            group_machines,
+            arrivals: machines.iter().map(|_| Bag::new()).collect(),
         }
     }
 
@@ -76,29 +69,20 @@ impl Ticker {
     /// Runs a tick, and gives the machines that must now be killed, in order.
     pub fn run(&mut self, stage: &Stage, machines: &mut [Machine], tick: u64) -> Vec<usize> {
         self.pass_bottlenecks(stage, tick);
-        let posts = self.workers.iter_mut().map(|worker| &mut worker.post);
-        let mut posted: Vec<_> = posts.filter_map(|post| post.take_for_groups(tick)).collect();
-        let size = self.group_machines;
-        let mut groups = Vec::new();
-        let mut work = 0;
-        for (index, (machines, wakes)) in
-            machines.chunks_mut(size).zip(self.wakes.chunks_mut(size)).enumerate()
-        {
-            let bags = posted.iter_mut().map(|bags| std::mem::take(&mut bags[index]));
-            let bags: Vec<_> = bags.filter(|bag| !bag.is_empty()).collect();
-            let due = wakes.iter().filter(|&&wake| wake <= tick).count();
-            if due > 0 || !bags.is_empty() {
-                work += due + bags.iter().map(Bag::len).sum::<usize>();
-                groups.push(Group { first: index * size, machines, wakes, bags });
-            }
+        let mut work = self.wakes.iter().filter(|&&wake| wake <= tick).count();
+        for worker in &mut self.workers {
+            let bag = worker.post.take_for_machines(tick);
+            work += bag.len();
+            bag.into_iter().for_each(|flight| self.arrivals[usize::from(flight.to)].push(flight));
         }
-
-        let queue = Mutex::new(groups.into_iter());
+        let threads = (work / WORK_PER_THREAD).clamp(1, self.cores.available());
+        let size = machines.len().div_ceil(1 + GROUPS_PER_THREAD * (threads - 1));
+        let groups = machines.chunks_mut(size).zip(self.wakes.chunks_mut(size));
+        let queue = Mutex::new(groups.zip(self.arrivals.chunks_mut(size)));
         let take = || queue.lock().expect("nothing panics under this lock").next();
         let run = |worker: &mut Worker| {
             std::iter::from_fn(take).for_each(|group| worker.run(stage, group, tick));
         };
-        let threads = (work / WORK_PER_THREAD).clamp(1, self.workers.len());
         match &mut self.workers[..threads] {
             [own] => run(own),
             workers => rayon::in_place_scope(|scope| {
@@ -124,12 +108,8 @@ impl Ticker {
 }
 
 impl Worker {
-    fn run(&mut self, stage: &Stage, group: Group, tick: u64) {
-        for flight in group.bags.into_iter().flatten() {
-            self.arrivals[usize::from(flight.to) - group.first].push(flight);
-        }
-        let machines = group.machines.iter_mut().zip(group.wakes).zip(&mut self.arrivals);
-        for ((machine, wake), arrivals) in machines {
+    fn run(&mut self, stage: &Stage, ((machines, wakes), arrivals): Group, tick: u64) {
+        for ((machine, wake), arrivals) in machines.iter_mut().zip(wakes).zip(arrivals) {
             if *wake <= tick || !arrivals.is_empty() {
                 post::sort(arrivals);
                 machine.step(stage, tick, arrivals, &mut self.post);

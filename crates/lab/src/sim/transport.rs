@@ -64,6 +64,15 @@ pub(super) struct Frame {
     kind: Kind,
 }
 
+impl Frame {
+    /// Reads its packet, which has left the processor's cache on its way. Many such reads in a row wait side by side.
+    pub fn prefetch(&self) {
+        if let Kind::Whole(Some(packet)) = &self.kind {
+            std::hint::black_box((packet.padding, packet.messages.len(), packet.piece.is_some()));
+        }
+    }
+}
+
 enum Kind {
     /// The handshake: from the dialler, back, from the dialler, and back.
     Hello,

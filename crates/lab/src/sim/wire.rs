@@ -212,6 +212,11 @@ impl Wire {
         self.socket.pop_front_if(|flight| flight.arrives <= now)
     }
 
+    /// Brings what has wholly arrived into the processor's cache.
+    pub fn prefetch(&self, now: Duration) {
+        self.socket.iter().take_while(|it| it.arrives <= now).for_each(|it| it.frame.prefetch());
+    }
+
     pub fn next_arrival(&self) -> Option<Duration> {
         self.socket.front().map(|flight| flight.arrives)
     }

@@ -11,6 +11,7 @@ use swell_protocol::live::Cut;
 use swell_protocol::{BlockId, IndexSet, PublishError, Purpose, RETAINED_SLOTS};
 
 use super::arrivals::Arrivals;
+use super::cores::Cores;
 use super::machine::{Machine, Totals};
 use super::roll::Roll;
 use super::streams::Writer;
@@ -58,6 +59,7 @@ enum Task {
 /// One machine's meters.
 pub(super) struct Reading {
     pub traffic: Traffic,
+    /// Empty unless the machine proposes the block, or the run is diagnosed. Thousands of windows can be open at once.
     pub totals: Totals,
     lab_bytes: i64,
 }
@@ -93,7 +95,7 @@ pub(super) struct World {
 }
 
 impl World {
-    pub fn new(stage: Stage) -> Self {
+    pub fn new(stage: Stage, cores: Cores) -> Self {
         stage.name_turns(Duration::ZERO);
         let plan = stage.plan.clone();
         let count = plan.validators.len();
@@ -105,7 +107,7 @@ impl World {
         let machines: Vec<_> =
             (0..count).into_par_iter().with_min_len(STARTS_PER_THREAD).map(start).collect();
         let mut world = Self {
-            ticker: Ticker::new(&stage, &machines),
+            ticker: Ticker::new(&stage, &machines, cores),
             machines,
             live_since: vec![Some(Duration::ZERO); count],
             roots: vec![Vec::new(); plan.blocks.len()],
@@ -344,9 +346,11 @@ impl World {
         if std::mem::replace(&mut self.is_open[block], true) {
             return;
         }
+        let proposer = self.stage.plan.blocks[block].proposer;
+        let is_counted = |machine: &Machine| self.stage.is_diagnosed || machine.index() == proposer;
         let read = |machine: &Machine| Reading {
             traffic: machine.wire.traffic,
-            totals: machine.totals(),
+            totals: if is_counted(machine) { machine.totals() } else { Totals::new() },
             lab_bytes: machine.lab_bytes(),
         };
         let before = self.machines.iter().map(read).collect();

@@ -36,7 +36,7 @@ fn eventful() -> Plan {
 
 fn on_threads(threads: usize, plan: Plan) -> History {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
-    pool.install(|| Simulation::new(plan).run())
+    pool.install(|| Simulation::new(plan).on_all_threads().run())
 }
 
 #[test]

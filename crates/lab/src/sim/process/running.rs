@@ -32,6 +32,7 @@ impl Running<'_> {
     pub fn turn(&mut self) {
         let now = self.now;
         let stage = self.parts.stage;
+        self.parts.wire.prefetch(now);
         let slot = stage.slot_at(self.process.me, now);
         let was = self.process.slot;
         let is_told =
