@@ -13,7 +13,7 @@ Now the proposer [signs a range of slots](../crates/custody/src/custody/closing.
 
 | choice | why |
 |---|---|
-| a process [speaks only for its own time](../crates/custody/src/keeper/repairing/attendance.rs) | a restart looks like a restored backup |
+| a process [speaks only for its own time](../crates/custody/src/catch_up/attendance.rs) | a restart looks like a restored backup |
 | it also speaks for the slots that earlier processes reserved and left without a root | a stream that a restart breaks must be called abandoned |
 | a quorum's lists are still read | a proposer that lies may have a certified block |
 | a reader that has had a slice waits 12 s for a silent proposer | most restarts and cuts then end with the true verdict, and not with *missing* |

@@ -4,7 +4,7 @@ Gets, lists, streams, receipts and drains each had their own idea of when a slot
 
 ## When a term is over
 
-[`terms.rs`](../crates/custody/src/keeper/expiry/terms.rs) answers clients and drains. The ledger deletes by the *confirmed* slot: the node's own, up to a quarter of a retention beyond the one that [peers support](../crates/custody/src/view/pace.rs).
+[`terms.rs`](../crates/custody/src/expiry/terms.rs) answers clients and drains. The ledger deletes by the *confirmed* slot: the node's own, up to a quarter of a retention beyond the one that [peers support](../crates/custody/src/view/pace.rs).
 
 | option | outcome |
 |---|---|

@@ -1,7 +1,7 @@
 # What a node knows of headers
 
 Ten places decided whether a node had missed a header. They took a timeout, three lists, eight links or a sample for a quorum.
-Now [one check](../crates/custody/src/keeper/repairing/knowledge.rs) decides: the lists of a quorum, all begun after the node's last gap.
+Now one check decides: the lists of a quorum, all begun after the node's last gap.
 
 | the node | its quorum |
 |---|---|
@@ -16,7 +16,7 @@ A peer that is still reading lists says so at the end of its own. That counts fo
 
 That check decides readiness. As the rule for answers it failed in a dozen ways, since it knew nothing of slots: a list counted though its sender was in another set, had lost its disk, or was cut off.
 
-Now each gap puts [a range of slots in doubt](../crates/custody/src/keeper/repairing/doubts.rs), and each list ends with the slots that its sender doubts. A slot is settled by a quorum of its own set,
+Now each gap puts a range of slots in doubt, and each list ends with the slots that its sender doubts. A slot is settled by a quorum of its own set,
 or by over a third of the stake that has no doubt of it. Behind NAT a node reads the others through relays, so no share of its links stands in for either.
 
 | choice | why |
@@ -25,7 +25,7 @@ or by over a third of the stake that has no doubt of it. Behind NAT a node reads
 | it also counts while no earlier block and no intact disk is known | in a new network all disks are empty |
 | a set's end is doubted twice | the first reading gets its headers before it is switched off; the second comes when nobody can sign for it |
 
-A header that a node has seen and cannot judge is [a dispute](../crates/custody/src/keeper/repairing/disputes.rs). A quorum's lists rule it out only if they are newer than the question.
+A header that a node has seen and cannot judge is a dispute. A quorum's lists rule it out only if they are newer than the question.
 
 ## Large sets
 

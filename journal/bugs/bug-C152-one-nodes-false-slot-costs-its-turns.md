@@ -8,6 +8,6 @@
 
 **Fix.** A word covers no slot beyond the one asked for, unless over a third of the stake has passed it too. A node that is a jump beyond that stake gives its own readers none.
 
-**Test.** `a_proposer_that_alone_is_told_a_false_slot_…` in `crates/custody/src/keeper/tests/lists/disputes.rs`, and its script.
+**Test.** `a_proposer_that_alone_is_told_a_false_slot_…` in `crates/custody/src/tests/lists/disputes.rs`, and its script.
 
 **Cost.** A false slot that is under a quarter of the retention ahead still costs each slot that a client was told is abandoned.

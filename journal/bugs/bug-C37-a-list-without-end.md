@@ -8,6 +8,6 @@
 
 **Fix.** A pass skips the slots beyond those that were live, or that an honest peer had reached, when it began.
 
-**Tests.** `a_list_ends_though_new_blocks_…` in `crates/custody/src/keeper/tests/lists.rs`.
+**Tests.** `a_list_ends_though_new_blocks_…` in `crates/custody/src/tests/lists.rs`.
 
 **Cost.** None. The live path and the next comparison bring those blocks.

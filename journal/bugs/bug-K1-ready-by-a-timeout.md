@@ -8,6 +8,6 @@
 
 **Fix.** `Round::Partial` is gone. A round ends only after a [check](../what-a-node-knows.md).
 
-**Tests.** `no_timeout_makes_a_node_ready_…` and `a_slow_list_is_awaited_to_its_end` in `crates/custody/src/keeper/tests/lists.rs`.
+**Tests.** `no_timeout_makes_a_node_ready_…` and `a_slow_list_is_awaited_to_its_end` in `crates/custody/src/tests/lists.rs`.
 
 **Cost.** A node that starts while over a third of the stake is down is not ready.

@@ -8,6 +8,6 @@
 
 **Fix.** A set that began before the live slots begins a new round.
 
-**Tests.** `a_wiped_node_that_gets_its_set_late_…` in `crates/custody/src/keeper/tests/lists.rs`.
+**Tests.** `a_wiped_node_that_gets_its_set_late_…` in `crates/custody/src/tests/lists.rs`.
 
 **Cost.** A node is unready for a round after such a set.

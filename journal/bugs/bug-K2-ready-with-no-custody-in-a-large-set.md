@@ -8,6 +8,6 @@
 
 **Fix.** If over a third of the peers that were read list such a block, the round asks every validator that has an address. If that is not enough, the status names the block.
 
-**Tests.** `a_wiped_node_of_a_large_set_asks_everybody_…` in `crates/custody/src/keeper/tests/lists.rs`.
+**Tests.** `a_wiped_node_of_a_large_set_asks_everybody_…` in `crates/custody/src/tests/lists.rs`.
 
 **Cost.** Such a refill can dial the whole set, at 4 to 16 a second.

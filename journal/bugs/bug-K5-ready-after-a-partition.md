@@ -8,6 +8,6 @@
 
 **Fix.** The end of a partition of 2 s begins a round, at followers too. Readiness also waits for what the first returning peers list.
 
-**Tests.** `nodes_that_were_cut_off_together_…` in `crates/custody/src/keeper/tests/lists.rs`.
+**Tests.** `nodes_that_were_cut_off_together_…` in `crates/custody/src/tests/lists.rs`.
 
 **Cost.** Nodes on both sides may be unready for some seconds after a partition.

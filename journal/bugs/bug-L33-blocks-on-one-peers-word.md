@@ -8,6 +8,6 @@
 
 **Fix.** A block is charged by its length, as a pin is. The status names one for which there is no room as unobtainable.
 
-**Tests.** `small_blocks_take_little_…` and `a_listed_block_for_which_there_is_no_room_is_named` in `crates/custody/src/keeper/tests/lists.rs`.
+**Tests.** `small_blocks_take_little_…` and `a_listed_block_for_which_there_is_no_room_is_named` in `crates/custody/src/tests/lists.rs`.
 
 **Cost.** More small blocks can be kept on trust, within the same bytes.

@@ -8,6 +8,6 @@
 
 **Fix.** A full table gives up settled candidates. If it has none, the pass waits before that header. One lister may take only half of the free room. No candidate is forgotten while a round still learns blocks.
 
-**Tests.** `a_wiped_node_gets_the_blocks_at_the_end_…` in `crates/custody/src/keeper/tests/lists.rs`.
+**Tests.** `a_wiped_node_gets_the_blocks_at_the_end_…` in `crates/custody/src/tests/lists.rs`.
 
 **Cost.** A list with over 32,768 headers that nobody else lists pauses for two minutes.

@@ -8,6 +8,6 @@
 
 **Fix.** Denials are weighed by real stake: that of the peers that reply, and of [those that they reach](../what-a-node-knows.md#large-sets).
 
-**Tests.** `no_side_of_a_large_set_denies_…` in `crates/custody/src/keeper/tests/lists.rs`.
+**Tests.** `no_side_of_a_large_set_denies_…` in `crates/custody/src/tests/lists.rs`.
 
 **Cost.** Validators tell their links whom they are linked to.

@@ -8,6 +8,6 @@
 
 **Fix.** A node is partitioned unless [two thirds of the stake are within two links](../what-a-node-knows.md#large-sets).
 
-**Tests.** `no_side_of_a_large_set_denies_…` in `crates/custody/src/keeper/tests/lists.rs`.
+**Tests.** `no_side_of_a_large_set_denies_…` in `crates/custody/src/tests/lists.rs`.
 
 **Cost.** With over a third of the stake away, a large set says 503, as a small one does.

@@ -8,6 +8,6 @@
 
 **Fix.** "Latest" needs `Custody::knows_headers` too. A certificate of a named slot does not.
 
-**Tests.** `a_node_that_is_behind_or_cut_off_gives_no_older_header` in `crates/custody/src/keeper/tests/lists.rs`.
+**Tests.** `a_node_that_is_behind_or_cut_off_gives_no_older_header` in `crates/custody/src/tests/lists.rs`.
 
 **Cost.** `/header` gives 503 at a node that is behind, outvoted or partitioned, even for a block that it holds.

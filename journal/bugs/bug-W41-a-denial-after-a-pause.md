@@ -8,6 +8,6 @@
 
 **Fix.** Questions and readiness use the present, by a clock that counts suspends. One second without a tick is a gap.
 
-**Tests.** `a_short_pause_is_a_gap` in `crates/custody/src/keeper/tests/lists.rs`. Only the scripts show the driver's part.
+**Tests.** `a_short_pause_is_a_gap` in `crates/custody/src/tests/lists.rs`. Only the scripts show the driver's part.
 
 **Cost.** A brief 503 after a stall of one second. A shorter pause is still not noticed.

@@ -8,6 +8,6 @@
 
 **Fix.** A [check](../what-a-node-knows.md) needs a quorum's lists since the last gap, and a gap is noted at once. A validator outside a set lists its bare headers to followers, after a check of its own.
 
-**Tests.** `two_nodes_that_restart_together_…` in `crates/custody/src/keeper/tests/lists.rs`. `a_leaver_and_its_follower_…` in `crates/node/tests/nodes/streams.rs`.
+**Tests.** `two_nodes_that_restart_together_…` in `crates/custody/src/tests/lists.rs`. `a_leaver_and_its_follower_…` in `crates/node/tests/nodes/streams.rs`.
 
 **Cost.** Each gap costs a comparison with every link, not with three.

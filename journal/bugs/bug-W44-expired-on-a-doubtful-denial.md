@@ -8,7 +8,7 @@
 
 **Fix.** A node replies `Unsure` during a round, and of a block that readiness waits for. Keepers name the owner of a pin. If the asker or two peers do, that owner must deny the block too.
 
-**Tests.** `a_signer_that_is_refilling_…` and `a_block_that_was_supplied_again_…` in `crates/custody/src/keeper/tests/lists.rs`.
+**Tests.** `a_signer_that_is_refilling_…` and `a_block_that_was_supplied_again_…` in `crates/custody/src/tests/lists.rs`.
 
 **Cost.** Such gets say `catching_up`. In a large set, the asker may hear fewer than two keepers.
 

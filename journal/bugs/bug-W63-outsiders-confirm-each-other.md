@@ -8,6 +8,6 @@
 
 **Fix.** Such a node catches up only by a member of the current set. It is partitioned unless it has a link to a member that is not.
 
-**Tests.** `leavers_that_hear_only_each_other_…` in `crates/custody/src/keeper/tests/lists.rs`.
+**Tests.** `leavers_that_hear_only_each_other_…` in `crates/custody/src/tests/lists.rs`.
 
 **Cost.** None beyond those 503s.

@@ -8,6 +8,6 @@
 
 **Fix.** Such a set is *lost* until its own quorum has been read, or over a third of the current set that has not lost it. Its slots get 503 meanwhile.
 
-**Tests.** `a_new_set_does_not_end_the_doubt_…` and `a_new_set_that_has_not_heard_the_last_…` in `crates/custody/src/keeper/tests/lists.rs`.
+**Tests.** `a_new_set_does_not_end_the_doubt_…` and `a_new_set_that_has_not_heard_the_last_…` in `crates/custody/src/tests/lists.rs`.
 
 **Cost.** If the old set never returns, unknown roots get 503 until it expires. A member of both sets forgets the doubt when it restarts.

@@ -6,7 +6,7 @@ use swell_codec::{Commitment, Root};
 use swell_types::seam::{Command, Fetch, Goal, Priority};
 
 use crate::cx::Cx;
-use crate::keeper::Facts;
+use crate::holdings::Facts;
 use crate::search::{Query, Search};
 
 /// This many blocks are fetched for one peer at a time, and this many for all peers.

@@ -48,8 +48,8 @@ impl<'a> Knowledge<'a> {
     /// The one rule for readiness. Of several reasons it gives the one that causes the others: a node that has no
     /// peers cannot fetch its custody or get its key granted, and to name those would send its operator astray.
     pub fn readiness(&self) -> Result<(), Reason> {
-        let (keeper, members) = (self.custody.keeper(), self.members());
-        let custody = keeper.status();
+        let (custodian, members) = (self.custody.custodian(), self.members());
+        let custody = custodian.status();
         let standby = self.standby().or(custody.draining.then_some(Reason::Draining));
         if let Some(cause) = standby.or_else(|| self.disagreement()).or_else(|| self.disk_fault()) {
             return Err(cause);
@@ -58,7 +58,7 @@ impl<'a> Knowledge<'a> {
         let is_cut_off =
             self.custody.view().is_partitioned && !self.is_follower && !quorum::is_own(members);
         let symptom = first([
-            (keeper.is_paused(self.now), Reason::Paused),
+            (custodian.is_paused(self.now), Reason::Paused),
             (is_cut_off, Reason::NoQuorum),
             (!self.is_caught_up(), Reason::ReadingLists),
             (custody.refilling && custody.to_fetch == 0, Reason::ReadingLists),
@@ -103,16 +103,16 @@ impl<'a> Knowledge<'a> {
     }
 
     fn disk_fault(&self) -> Option<Reason> {
-        let keeper = self.custody.keeper();
+        let custodian = self.custody.custodian();
         first([
-            (keeper.is_disk_failing(self.now), Reason::DiskFailing),
+            (custodian.is_disk_failing(self.now), Reason::DiskFailing),
             (self.faults.has_file_fault, Reason::FileFault),
             (self.is_disk_slow(), Reason::DiskSlow),
         ])
     }
 
     pub fn is_disk_slow(&self) -> bool {
-        self.custody.keeper().is_disk_slow(self.now) || self.faults.is_disk_stalled
+        self.custody.custodian().is_disk_slow(self.now) || self.faults.is_disk_stalled
     }
 
     /// Why this node does not hear the network.
@@ -120,7 +120,7 @@ impl<'a> Knowledge<'a> {
         let (view, members) = (self.custody.view(), self.members());
         let is_ahead = view.least.is_some() && view.proven < *members.live_slots().start();
         first([
-            (self.custody.keeper().is_paused(self.now), Reason::Paused),
+            (self.custody.custodian().is_paused(self.now), Reason::Paused),
             (view.has_left, Reason::LeftSet),
             (self.has_no_upstream(), Reason::NoUpstream),
             (
@@ -213,7 +213,7 @@ impl<'a> Knowledge<'a> {
         }
         // No block could have come to these. A validator that is cut off still gets those of its own side.
         let is_deaf = self.signer.is_standby(self.now)
-            || self.custody.keeper().is_paused(self.now)
+            || self.custody.custodian().is_paused(self.now)
             || self.has_no_upstream();
         match absence {
             Absence::Held => Err(Reason::Unreadable),
@@ -255,7 +255,7 @@ impl<'a> Knowledge<'a> {
         slot: Slot,
     ) -> impl Iterator<Item = (Header, BlockStatus)> + use<'a> {
         let members = self.members();
-        let rows = self.custody.keeper().blocks(root, Some(slot), usize::MAX, members);
+        let rows = self.custody.custodian().blocks(root, Some(slot), usize::MAX, members);
         let rows = rows.into_iter().filter_map(|(header, row)| Some((header?, row)));
         rows.filter(move |(header, _)| members.has_slot(slot, &header.proposer) != Some(false))
     }

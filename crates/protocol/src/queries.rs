@@ -310,12 +310,12 @@ impl Queries {
 /// A query may wait only while fewer than this do. Anybody can make up roots, so places are kept for the queries that
 /// will end soon: first for those of which the node has a header, and last for those of which it has the block.
 fn places_for(known: Knowledge, query: Query) -> usize {
-    let (members, keeper) = (known.members(), known.custody.keeper());
+    let (members, custodian) = (known.members(), known.custody.custodian());
     let eighths = match query {
         Query::Block(crate::BlockQuery { root, .. })
         | Query::Certificate(BlockName::Latest(root) | BlockName::InSlot(root, ..), _) => {
             match known.custody.commitment(root, members) {
-                Some(it) if keeper.facts(root, members).readable >= it.layout().k() => 8,
+                Some(it) if custodian.facts(root, members).readable >= it.layout().k() => 8,
                 Some(_) => 7,
                 None => 6,
             }

@@ -16,6 +16,8 @@
 //!
 //! Nodes that cannot link to a quorum have other [sources](Source).
 
+mod attendance;
+mod recovery;
 mod strangers;
 
 use std::collections::BTreeMap;
@@ -25,12 +27,15 @@ use rand::seq::IteratorRandom;
 use swell_types::quorum::{self, Weight};
 use swell_types::{PeerId, Time};
 
+pub use self::attendance::Attendance;
 use self::strangers::Strangers;
 use crate::cx::{Cx, DIALS_PER_TICK, Env};
-use crate::repair::Passes;
+use crate::passes::Passes;
 
 /// After this long without a tick, the node has yet to read what its peers have sent meanwhile.
 pub const STALL: Duration = Duration::from_secs(1);
+/// A longer gap between ticks is a pause of the process. A node that has had no answer for twice this long is cut off.
+pub const PAUSE: Duration = Duration::from_secs(2);
 /// A linked peer's list is awaited this long, once enough others have come.
 pub const LIST_PATIENCE: Duration = Duration::from_secs(5);
 /// A peer that had not caught up itself, or had not listed an unjudged header, is read again after this long.
@@ -159,18 +164,18 @@ impl CatchUp {
 
     /// True if the lists that were requested at `since` or later are enough to end a check.
     pub fn has_lists(&self, cx: &Env, lists: &Passes, since: Time) -> bool {
-        let (epoch, read) = (cx.quorum.epoch(), lists.completed());
+        let (source, epoch, read) = (Source::of(cx), cx.quorum.epoch(), lists.completed());
         let is_read = |peer| read.get(&peer).is_some_and(|&at| at >= since);
         if !read.values().any(|&at| at >= since) {
             // No certificate lacks the signature of a node that is a quorum by itself.
             let is_quorum = self.has_been_complete && quorum::is_own(cx.members);
-            return !cx.is_follower()
+            return source != Source::Upstreams
                 && match cx.live_peers().next() {
                     None => is_quorum || cx.quorum.candidates().is_empty(),
                     Some(_) => is_quorum && cx.now - since >= LIST_PATIENCE,
                 };
         }
-        match Source::of(cx) {
+        match source {
             Source::Upstreams => {
                 // An upstream that never ends its list must not hold up the follower. One that has missed the last check
                 // is not waited for again.

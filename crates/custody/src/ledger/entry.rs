@@ -390,6 +390,11 @@ impl Entry {
             .reduce(|one, other| retention.longer(one, other))
     }
 
+    /// The earliest slot from which the root's pins can count.
+    pub fn pin_floor(&self) -> Slot {
+        PINS.into_iter().filter_map(|key| Some(self.lease(key)?.floor)).max().unwrap_or(0)
+    }
+
     pub fn has_pin(&self) -> bool {
         PINS.iter().any(|key| self.leases.contains_key(key))
     }

@@ -143,6 +143,11 @@ impl Ledger {
         self.between(None..Some(0))
     }
 
+    /// While some claim has no slot, the time at or after which a poll must be asked to give it one.
+    pub fn awaits_poll(&self) -> Option<Time> {
+        self.undated().map(|(_, lease)| lease.since).min()
+    }
+
     /// True if only slots count and a jump has expired the root. Its files stay, in case the jump is undone.
     pub fn is_hidden(&self, entry: &Entry) -> bool {
         let oldest = self.retention.oldest();

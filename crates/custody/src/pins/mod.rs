@@ -1,65 +1,254 @@
-//! The records of pins, which let a node that has lost its disk find out what it was supplied with.
+//! Pins: the claims on blocks that have no accepted header, and the records that bring a lost one back.
 //!
-//! A pin has no header, so it is in no peer's list of blocks. Its *owner* therefore sends a small record of it
-//! to up to 32 *keepers*. The [`Outbox`] is the owner's side, and [`Records`] is a keeper's.
+//! A pin is in no peer's list of blocks. Its *owner* therefore sends a small record of it to up to 32 *keepers*.
+//!
+//! | type | job |
+//! |---|---|
+//! | [`Pins`] | takes or refuses the chain's supplies, and takes lost pins back |
+//! | [`Admission`] | whether validators will admit this node for a whole retention |
+//! | [`Dating`] | gives each pin its slot |
+//! | [`Outbox`] | sends this node's records to its keepers |
+//! | [`RecordLog`] | keeps other validators' [`Records`] |
+//! | [`LostPins`] | keeps the blocks whose pins the disk may have lost |
 
+mod admission;
+mod dating;
+mod false_slots;
+mod log;
+mod lost;
 mod outbox;
+mod record;
 mod records;
 mod returns;
-mod trust;
+mod sending;
+mod supplies;
 
-pub use outbox::{Held, Outbox, Reach};
-pub use records::Records;
-use swell_codec::Commitment;
-use swell_types::{BlockId, Config, Epoch, PeerId, PinRecord, PublicKey, Slot, Term};
-pub use trust::OnTrust;
+use std::collections::BTreeMap;
+use std::time::Duration;
 
-use crate::ledger::Left;
+use swell_codec::Root;
+use swell_types::{Claim, ClaimKey, Config, PeerId, PinRecord, PublicKey, Slot, Time};
 
-const MAX_KEEPERS: usize = 32;
+pub use self::admission::Admission;
+pub use self::dating::{Dating, LAST_SLOT};
+use self::log::RecordLog;
+use self::lost::LostPins;
+use self::outbox::Outbox;
+pub use self::record::draw_keepers;
+pub use self::record::place;
+use self::record::{is_own_record, own_record};
+use self::returns::Returns;
+use crate::Promise;
+use crate::chain::validator_key;
+use crate::cx::Cx;
+use crate::holdings::{Holdings, weight};
+use crate::ledger::{Left, PINS};
 
-/// Draws an owner's keepers by stake, without replacement (Efraimidis and Spirakis, 2006). Validators with
-/// no address come last, since the owner cannot dial them.
-pub fn keepers(epoch: &Epoch, owner: PublicKey) -> Vec<PeerId> {
-    let mut seeded = blake3::Hasher::new_derive_key("swell 1 keepers");
-    seeded.update(&epoch.fingerprint().to_be_bytes()).update(&owner.0);
-    let others = epoch.roster().validators().iter().filter(|validator| validator.key != owner);
-    let mut draws = Vec::from_iter(others.map(|validator| {
-        let hash = seeded.clone().update(&validator.key.0).finalize();
-        let lot = u32::from_be_bytes(*hash.as_bytes().first_chunk().expect("32 bytes"));
-        let uniform = (f64::from(lot) + 0.5) / 2f64.powi(32);
-        let score = -uniform.ln() / (validator.stake as f64).max(f64::EPSILON);
-        // The bits of positive floats sort as the floats do.
-        (validator.address.is_none(), score.to_bits(), validator.key)
-    }));
-    if draws.len() > MAX_KEEPERS {
-        draws.select_nth_unstable(MAX_KEEPERS);
-        draws.truncate(MAX_KEEPERS);
+#[derive(Clone, Debug)]
+pub struct Pins {
+    pub admission: Admission,
+    pub dating: Dating,
+    pub outbox: Outbox,
+    pub log: RecordLog,
+    pub lost: LostPins,
+    /// The pins that take room: all but those of blocks that had just been published. Each has the slot of its supply.
+    supplied: BTreeMap<Root, Slot>,
+    returns: Returns,
+}
+
+/// What has become of a record that a keeper has returned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Returned {
+    /// The ledger has its pin, or must not get it.
+    Settled,
+    /// Its pin has been restored, and readiness waits for the block.
+    Awaited,
+    /// It cannot be taken now, so the keeper must give it again.
+    Deferred,
+}
+
+impl Pins {
+    pub fn new(config: &Config, now: Time) -> Self {
+        let session = blake3::derive_key("swell 1 pin session", &config.seed);
+        Self {
+            admission: Admission::default(),
+            dating: Dating::new(now),
+            outbox: Outbox::new(u32::from_le_bytes(*session.first_chunk().expect("32 bytes"))),
+            log: RecordLog::default(),
+            lost: LostPins::default(),
+            supplied: BTreeMap::new(),
+            returns: Returns::default(),
+        }
     }
-    draws.sort_unstable();
-    draws.iter().filter_map(|(.., key)| epoch.find(key)).collect()
-}
 
-/// The record of one of this node's own pins.
-pub fn record(config: &Config, commitment: Commitment, term: Term) -> PinRecord {
-    let mut record = PinRecord { commitment, tag: [0; 16], term };
-    let secret = blake3::derive_key("swell 1 pin records", &config.key.to_bytes());
-    let mut statement = config.chain.statement(b"swell pin", place(&record)).to_vec();
-    if Left::of(term).is_stated() {
-        statement.extend(Left::of(term).retention().to_be_bytes());
+    /// Records the pins among the claims that a save has synced, and says whether there are any.
+    pub fn on_saved(
+        &mut self,
+        cx: &mut Cx,
+        holdings: &Holdings,
+        root: Root,
+        saved: &[Claim],
+    ) -> bool {
+        if saved.iter().any(|claim| claim.key() == ClaimKey::Pinned) {
+            self.record_pin_at_home(cx, holdings, root);
+        }
+        let has_pin = saved.iter().any(|claim| PINS.contains(&claim.key()));
+        if has_pin {
+            self.outbox.record_pin(cx, holdings, root);
+        }
+        has_pin
     }
-    let mac = blake3::keyed_hash(&secret, &statement);
-    record.tag = *mac.as_bytes().first_chunk().expect("32 bytes");
-    record
-}
 
-/// True if this node's key has made the record, for this root, slot and retention.
-pub fn is_own(config: &Config, given: &PinRecord) -> bool {
-    let expected = record(config, given.commitment, given.term);
-    u128::from_le_bytes(expected.tag) == u128::from_le_bytes(given.tag)
-}
+    /// Records a saved supply on this node's own disk, unless keepers will return it. They stop admitting a leaver.
+    fn record_pin_at_home(&mut self, cx: &mut Cx, holdings: &Holdings, root: Root) {
+        if (!cx.authority().has_keepers(cx) || cx.members.is_outside())
+            && let Some(entry) = holdings.ledger.get(root)
+            && let Some(pin) = entry.lease(ClaimKey::Pinned)
+        {
+            self.log.keep_own(
+                cx,
+                holdings,
+                own_record(cx.config, entry.commitment, pin.term(cx.now)),
+            );
+        }
+    }
 
-/// A record's place in a list. Records with no slot come last.
-pub fn place(record: &PinRecord) -> BlockId {
-    BlockId::unsigned(record.term.slot.unwrap_or(Slot::MAX), record.commitment.root())
+    /// The disk has read its log of records.
+    pub fn on_records_read(
+        &mut self,
+        cx: &mut Cx,
+        holdings: &mut Holdings,
+        records: &[(PublicKey, PinRecord)],
+    ) {
+        self.log.keep(cx, holdings, records);
+        let key = cx.members.key();
+        for root in records.iter().filter(|it| it.0 == key).map(|it| it.1.commitment.root()) {
+            self.restore_lost_pin(cx, holdings, root);
+            holdings.review(cx, root);
+        }
+    }
+
+    /// Gives a root its pin back, if this node's own record shows a later one than the ledger has.
+    fn restore_lost_pin(&mut self, cx: &Cx, holdings: &mut Holdings, root: Root) {
+        let record = self.log.records.get(cx.now, cx.members.key(), root);
+        let Some((entry, record)) = holdings.ledger.get(root).zip(record) else { return };
+        let (slot, end) = (record.term.slot, |slot: Option<Slot>| slot.unwrap_or(Slot::MAX));
+        if entry.lease(ClaimKey::Pinned).map(|pin| end(pin.claim.slot())) < Some(end(slot)) {
+            let takes_room = self.supplied.contains_key(&root);
+            let pin = Claim::Pinned { slot, floor: slot.unwrap_or(0), takes_room };
+            holdings.ledger.claim(cx.now, record.commitment, pin);
+            holdings.note_confirmed(root);
+        }
+    }
+
+    /// The disk has brought a root. While a round `is_listing`, its record waits for the keepers' lists.
+    pub fn on_restored(&mut self, cx: &Cx, holdings: &mut Holdings, root: Root, is_listing: bool) {
+        let pin = holdings.ledger.get(root).and_then(|entry| entry.lease(ClaimKey::Pinned));
+        if let Some(&Claim::Pinned { floor, takes_room: true, .. }) = pin.map(|it| &it.claim) {
+            self.supplied.entry(root).or_insert(floor);
+        }
+        self.restore_lost_pin(cx, holdings, root);
+        if let Some(entry) = holdings.ledger.get(root)
+            && let Some(&Claim::Adopted { from, .. }) =
+                entry.lease(ClaimKey::Adopted).map(|it| &it.claim)
+        {
+            holdings.trust.insert(
+                from,
+                root,
+                weight(cx, entry.commitment),
+                (cx.now, cx.frontier()),
+            );
+        }
+        if !is_listing || cx.is_follower() {
+            self.outbox.record_pin(cx, holdings, root);
+        }
+        holdings.await_partial_pin(cx, root);
+    }
+
+    /// A keeper has returned the record of one of this key's pins. The pin is restored if the ledger lacks it.
+    pub fn on_own_record(
+        &mut self,
+        cx: &mut Cx,
+        holdings: &mut Holdings,
+        peer: PeerId,
+        record: &PinRecord,
+    ) -> Returned {
+        let Some(keeper) = validator_key(cx, peer) else { return Returned::Settled };
+        // The tag covers the slot and the retention, but not the time.
+        let term = holdings.ledger.retention.bound(record.term);
+        let owed_slot = holdings.ledger.retention.owed_slot(term);
+        let root = record.commitment.root();
+        let own_slots = holdings.ledger.get(root).into_iter().flat_map(|entry| {
+            PINS.into_iter().filter_map(|key| Some(entry.lease(key)?.owed_slot()))
+        });
+        let end = |slot: Option<Slot>| slot.unwrap_or(Slot::MAX);
+        let is_covered = own_slots.map(end).max() >= Some(end(owed_slot));
+        let oldest = cx.members.calendar().oldest_for_clients(cx.frontier());
+        let is_expired = end(owed_slot) < oldest;
+        // A keeper that was down still counts time for a pin that this node has seen to its end.
+        let was_deleted = is_expired
+            && !Left::of(term).is_stated()
+            && holdings.ledger.tombstones.get(root).is_some();
+        let is_over = is_expired
+            && (Left::of(term).time.is_zero()
+                || holdings.ledger.tombstones.covers(root, end(term.slot))
+                || (was_deleted && end(term.slot) < cx.view.aged));
+        if is_covered || is_over || !is_own_record(cx.config, record) {
+            return Returned::Settled;
+        } else if was_deleted && !cx.view.is_caught_up(cx.members) {
+            // Peers have yet to say which slots have had their time.
+            return Returned::Deferred;
+        }
+        // A keeper may replay an old record. Only a slot that has not had its time shows that this is none.
+        let is_retained = term.slot.is_some() && !is_expired;
+        let is_young = term.slot.is_some_and(|slot| slot >= cx.view.aged);
+        if !is_retained && !self.returns.is_new(keeper, record) {
+            return Returned::Settled;
+        }
+        let has_room = is_retained
+            || is_young
+            || holdings.take_on_trust(cx, keeper, root, weight(cx, record.commitment));
+        if !has_room {
+            return Returned::Deferred;
+        }
+        holdings.adopt(cx, record.commitment, keeper, term);
+        holdings.note_confirmed(root);
+        if !is_retained && !self.returns.add(cx.now, keeper, record) {
+            return Returned::Settled;
+        }
+        holdings.jobs.wait_for(root);
+        Returned::Awaited
+    }
+
+    /// The disk has given the retention of each of a root's claims.
+    pub fn on_promised(
+        &mut self,
+        holdings: &mut Holdings,
+        root: Root,
+        claims: &[(ClaimKey, Promise, Duration)],
+    ) {
+        // Pins of an earlier format stay for very long, and would leave new ones no room. The old disk bounds them.
+        let is_old = |key| claims.iter().any(|it| it.0 == key && it.1.may_be_longer);
+        if is_old(ClaimKey::Pinned) {
+            self.supplied.remove(&root);
+        }
+        if is_old(ClaimKey::Adopted) {
+            holdings.trust.remove(root);
+        }
+    }
+
+    /// Gives back the room of a root's claims that have gone.
+    pub fn free_rooms(&mut self, holdings: &mut Holdings, root: Root) {
+        let entry = holdings.ledger.get(root);
+        let has = |key| entry.is_some_and(|entry| entry.lease(key).is_some());
+        if !has(ClaimKey::Pinned) && !holdings.writes().has(root) {
+            self.supplied.remove(&root);
+        }
+        if !PINS.into_iter().any(has) {
+            self.outbox.remove(root);
+        }
+        if entry.is_none() {
+            holdings.trust.remove(root);
+        }
+    }
 }

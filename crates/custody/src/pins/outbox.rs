@@ -26,12 +26,12 @@ const AUDIT_EVERY: Duration = Duration::from_secs(5);
 /// Supplies make do with one keeper if the others have recorded nothing for this long, and fail if they have had none
 /// for as long. After twice that, readiness makes do with [fewer keepers](Outbox::have_several).
 const PATIENCE: Duration = Duration::from_secs(5);
-/// The number of keepers that get a record whose reach is [`Reach::Few`].
+/// The number of keepers that get a record whose fanout is [`Fanout::Few`].
 const FEW_KEEPERS: usize = 4;
 
 /// How many keepers get a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Reach {
+pub enum Fanout {
     All,
     /// Others keep the block too: it has just been published, or was fetched from them. A chain that
     /// supplies each block before it votes would otherwise use up a proposer's allowance for control messages.
@@ -69,7 +69,7 @@ struct Cursor {
 pub struct Outbox {
     session: u32,
     last: u64,
-    /// Every pin by its number, and those whose reach is [`Reach::All`].
+    /// Every pin by its number, and those whose fanout is [`Fanout::All`].
     log: BTreeMap<u64, Root>,
     log_for_all: BTreeMap<u64, Root>,
     numbers: BTreeMap<Root, u64>,
@@ -136,7 +136,7 @@ impl Outbox {
     }
 
     /// A root's pin is new, or has changed.
-    pub fn push(&mut self, now: Time, root: Root, reach: Reach) {
+    pub fn push(&mut self, now: Time, root: Root, fanout: Fanout) {
         if self.unrecorded().next().is_none() {
             self.waiting_since = now;
         }
@@ -144,7 +144,7 @@ impl Outbox {
         self.last += 1;
         self.numbers.insert(root, self.last);
         self.log.insert(self.last, root);
-        self.log_for_all.extend((reach == Reach::All).then_some((self.last, root)));
+        self.log_for_all.extend((fanout == Fanout::All).then_some((self.last, root)));
     }
 
     /// The pins that would be forgotten with this disk.
@@ -225,7 +225,7 @@ impl Outbox {
             false
         });
         self.is_awaited |= !to_widen.is_empty();
-        to_widen.into_iter().for_each(|root| self.push(cx.now, root, Reach::All));
+        to_widen.into_iter().for_each(|root| self.push(cx.now, root, Fanout::All));
         let is_worth_waiting = match is_cut_off {
             true => self.current > 0,
             false => self.is_awaited && (waited < 2 * PATIENCE || !self.have_several(cx)),

@@ -9,7 +9,7 @@ use swell_codec::Root;
 use swell_types::wire::repair::Slots;
 use swell_types::{Membership, PinRecord, PublicKey, Slot, Term, Time};
 
-use super::place;
+use super::record::place;
 use crate::DiskJob;
 use crate::ledger::{Digests, Left, Retention, in_turn};
 

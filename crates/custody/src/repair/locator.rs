@@ -13,8 +13,8 @@ use swell_types::wire::List;
 use swell_types::wire::repair::{PREFIXES_PER_MESSAGE, Repair, prefix};
 use swell_types::{IndexSet, PeerId, quorum};
 
-use super::jobs::LONG_PATIENCE;
 use crate::cx::{Cx, LINGER};
+use crate::jobs::LONG_PATIENCE;
 
 /// The links have this long to answer before anybody is dialled.
 const LINKS_FIRST: Duration = Duration::from_millis(750);

@@ -21,13 +21,14 @@ use std::time::Duration;
 use swell_types::seam::{Report, Standing};
 use swell_types::wire::Control;
 use swell_types::wire::lookup::{Lookup, Setup, Summary};
-use swell_types::{Config, Membership, RosterStatus, Slot, Time, quorum};
+use swell_types::{Config, Membership, Slot, Time, quorum};
 
 use self::peers::Peers;
-pub use self::reach::Reach;
+
 use self::unknown_sets::UnknownSets;
 use self::upstreams::Upstreams;
 use crate::cx::Cx;
+pub use crate::cx::{Poll, View};
 use crate::links::{has_room, is_follower};
 
 /// An idle validator polls one link this often. A follower polls each upstream this often.
@@ -35,19 +36,6 @@ const POLL_GAP: Duration = Duration::from_millis(1500);
 
 /// A validator that claims to be up to so many retentions ahead of the others may be right.
 pub const MAX_LEAD_RETENTIONS: u64 = 10;
-
-/// A poll that a quorum has answered.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Poll {
-    /// Every answer is to a question that was sent at this time or later.
-    pub asked_at: Time,
-    /// No validator of the quorum has ever been beyond this slot. Liars can raise it only by a retention.
-    pub reached: Slot,
-    /// The highest slot that any peer says it has reached, within [`MAX_LEAD_RETENTIONS`].
-    pub(crate) lead: Slot,
-    /// The highest slot that any peer says it has reached, however far off.
-    pub claimed: Slot,
-}
 
 /// What one peer's answer says of how far the chain has come.
 #[derive(Clone, Debug)]
@@ -71,68 +59,6 @@ pub struct Local {
     pub knows_headers: bool,
     /// The ledger waits for a poll that is asked at this time or later.
     pub awaits_poll: Option<Time>,
-}
-
-/// What follows from all that peers have said.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct View {
-    /// True if enough peers have answered, and they support this node's slot and validator set.
-    is_supported: bool,
-    /// True if this node reaches no peer, or no quorum. A follower is partitioned
-    /// while no upstream knows all the retained headers.
-    pub is_partitioned: bool,
-    /// True if no validator behind NAT has ever linked to this process, though the roster has an address for it. So it is with a spare.
-    pub(crate) is_unreached: bool,
-    /// True if the chain has told this node a slot that is a jump beyond its peers'. It may take their blocks for expired.
-    pub(crate) is_ahead: bool,
-    /// True if no validator admits this node any more, so that it hears of no block.
-    pub has_left: bool,
-    /// A slot that an honest peer is in by now. This node is behind if that is beyond its live slots.
-    latest: Slot,
-    /// A slot that over a third of the stake is in, or has passed. Blocks may expire by it.
-    pub proven: Slot,
-    /// A slot that an honest peer has once reached. It is beyond the current one while the chain replays.
-    pub(crate) reached: Slot,
-    /// This node's own slot expires blocks only up to about this one.
-    pub supported: Slot,
-    /// The earliest slot that any peer may be in by now.
-    pub least: Option<Slot>,
-    /// Slots before this one have had the promised time. A young process learns that from its peers.
-    pub aged: Slot,
-    /// How the peers' validator sets and settings compare with this node's.
-    pub rosters: RosterStatus,
-    confirmed_epoch: Option<Slot>,
-    /// True if a validator has named another set, and no quorum has named this node's.
-    is_set_contested: bool,
-    /// From this slot on, over a third of the stake has a validator set that this node was not given.
-    pub unknown_set_from: Option<Slot>,
-    /// The latest poll that a quorum (or a large set's sample, or a follower's upstream) has answered.
-    pub poll: Option<Poll>,
-}
-
-impl View {
-    /// True if enough peers have answered since the start, and this node is not behind, outvoted, or ahead by its clock.
-    pub fn is_caught_up(&self, members: &Membership) -> bool {
-        self.is_supported
-            && !self.is_outvoted()
-            && !self.is_behind(members)
-            && !members.has_set_ended(members.slot())
-    }
-
-    /// True if validators with over a third of the stake, or all connected upstreams, are beyond the live slots.
-    pub fn is_behind(&self, members: &Membership) -> bool {
-        self.latest > *members.live_slots().end()
-    }
-
-    /// True if the peers that would know of a later validator set are within reach, and have this node's.
-    /// Having caught up is less: it outlasts a partition, and a tie.
-    pub fn is_sure_of_set(&self, members: &Membership) -> bool {
-        self.is_caught_up(members) && !self.is_partitioned && !self.is_set_contested
-    }
-
-    fn is_outvoted(&self) -> bool {
-        self.rosters.outvoted || self.rosters.outvoted_on_settings
-    }
 }
 
 /// True if a peer that is likely to be in `slot` has yet to reach this node's live slots. The guess may be one too low.

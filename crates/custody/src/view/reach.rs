@@ -9,10 +9,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use swell_types::quorum::{self, Weight};
-use swell_types::seam::Report;
+use swell_types::wire::List;
 use swell_types::wire::lookup::{Lookup, MAX_LINKED};
-use swell_types::wire::{Control, List};
-use swell_types::{Epoch, IndexSet, Membership, PeerId, Time};
+use swell_types::{Epoch, IndexSet, PeerId, Time};
 
 use crate::cx::{Cx, Env};
 use crate::links;
@@ -24,13 +23,6 @@ const CHURN: (u32, Duration) = (8, Duration::from_secs(5));
 /// So many links are told at each tick: usually, and under the proposer's cap.
 const TOLD_PER_TICK: [usize; 2] = [16, 1];
 
-/// What each link has said of its own links.
-#[derive(Clone, Debug, Default)]
-pub struct Reach {
-    /// The fingerprint of the link's current set, and its live links.
-    lists: BTreeMap<PeerId, (u64, IndexSet)>,
-}
-
 /// True if two validators keep a link for as long as both are up.
 fn should_link(epoch: &Epoch, one: PeerId, other: PeerId) -> bool {
     let (Some(a), Some(b)) = (epoch.lanes().seat(one), epoch.lanes().seat(other)) else {
@@ -41,25 +33,6 @@ fn should_link(epoch: &Epoch, one: PeerId, other: PeerId) -> bool {
         && one != other
         && (a.core || b.core)
         && (has_address(one) || has_address(other))
-}
-
-impl Reach {
-    pub fn on_report(&mut self, members: &Membership, report: &Report) {
-        match report {
-            Report::LinkDown(peer) => _ = self.lists.remove(peer),
-            Report::Message(peer, message) => {
-                if let Control::Lookup { message: Lookup::Linked { set, positions } } = &**message
-                    && let Some(epoch) = members.epochs().iter().find(|it| it.fingerprint() == *set)
-                    && epoch.validator(*peer).is_some()
-                {
-                    let all = Vec::from_iter(quorum::validators(epoch));
-                    let peers = positions.0.iter().filter_map(|&at| all.get(usize::from(at)));
-                    self.lists.insert(*peer, (*set, peers.map(|it| it.0).collect()));
-                }
-            }
-            _ => {}
-        }
-    }
 }
 
 impl Env<'_> {

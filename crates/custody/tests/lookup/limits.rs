@@ -99,7 +99,7 @@ fn a_follower_keeps_the_blocks_of_rounds_whose_proposers_it_was_not_told() {
     net.supply(0, &block(0));
     net.run(10.0);
     let follower = &net.nodes[4];
-    assert!(follower.custody.keeper().facts(root(0), &follower.members).readable > 0);
+    assert!(follower.custody.custodian().facts(root(0), &follower.members).readable > 0);
 }
 
 #[test]
@@ -238,7 +238,7 @@ fn known_issue_c7_blocks_that_peers_want_are_kept_until_the_room_is_full() {
     (1..=200).for_each(|number| _ = net.supply(0, &block(number)));
     assert_eq!(net.get(1, root(0), None, 1.0), Err(Absence::Missing));
     net.supply(0, &block(0));
-    let kept = net.nodes[0].custody.keeper().facts(root(0), &net.nodes[0].members);
+    let kept = net.nodes[0].custody.custodian().facts(root(0), &net.nodes[0].members);
     assert!(kept.readable > 0, "half of the room is empty");
 }
 

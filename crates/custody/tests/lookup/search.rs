@@ -184,7 +184,7 @@ fn a_block_over_the_limit_takes_an_honest_holder_or_a_certificate() {
         }
         assert_eq!(net.get(29, root(0), None, 5.0).is_ok(), is_taken, "{holders}, {is_certified}");
         let node = &net.nodes[29];
-        let header = node.custody.keeper().facts(root(0), &node.members).header;
+        let header = node.custody.custodian().facts(root(0), &node.members).header;
         assert_eq!(header.is_some(), is_certified, "its proposer was never named");
     }
 }

@@ -249,7 +249,7 @@ fn a_follower_stops_waiting_for_an_upstream_whose_list_never_ends() {
     net.repairs = true;
     net.handle(4, Input::Disk(DiskNews::Unread(true)));
     let refilling = |net: &Network| {
-        net.nodes[5..].iter().filter(|it| it.custody.keeper().status().refilling).count()
+        net.nodes[5..].iter().filter(|it| it.custody.custodian().status().refilling).count()
     };
     net.run(4.0);
     assert_eq!(refilling(&net), 16);

@@ -88,7 +88,7 @@ impl Get {
         let recall_at = evidence_patience
             .map_or(Time::NEVER, |it| (self.began + it).min(self.deadline + grace / 2));
         if now >= recall_at
-            && known.custody.keeper().facts(root, known.members()).is_valid == Some(false)
+            && known.custody.custodian().facts(root, known.members()).is_valid == Some(false)
         {
             return Step::Reply(Reply::Verdict(root, Answer::Invalid(None)));
         }

@@ -73,7 +73,7 @@ impl Gathering {
         if Threshold::met_by(epoch, &signers, &block.proposer) < Some(self.threshold) {
             return Err(Reply::Uncertifiable);
         }
-        let stored = known.custody.keeper().facts(block.root, known.members()).certificate;
+        let stored = known.custody.custodian().facts(block.root, known.members()).certificate;
         Ok(stored
             .filter(|it| it.header == header && !epoch.roster().can_aggregate())
             .filter(|it| it.still_holds(&known.live.chain(), epoch))

@@ -1,0 +1,132 @@
+//! What the rest of custody, and clients, may ask.
+
+use swell_codec::Root;
+use swell_types::{BlockStatus, CustodyStatus, Header, Membership, Slot, Time};
+
+use super::Custodian;
+use crate::Promise;
+use crate::cx::Env;
+use crate::expiry::Terms;
+use crate::holdings::{Facts, Listing};
+use crate::repair::Unjudged;
+use crate::view::View;
+
+impl Custodian {
+    /// What the ledger knows of a root.
+    pub fn facts(&self, root: Root, members: &Membership) -> Facts {
+        self.holdings.facts(root, members)
+    }
+
+    /// A root's acknowledged chunks. `None` means "ask again".
+    pub fn listing(
+        &self,
+        now: Time,
+        root: Root,
+        view: &View,
+        members: &Membership,
+    ) -> Option<Listing> {
+        self.holdings.listing(now, root, self.handover.debts.is_unconfirmed(root), view, members)
+    }
+
+    /// The retained blocks, newest first: all, or those of one root or slot. `sent_bytes` is left at zero.
+    pub fn blocks(
+        &self,
+        root: Option<Root>,
+        slot: Option<Slot>,
+        most: usize,
+        members: &Membership,
+    ) -> Vec<(Option<Header>, BlockStatus)> {
+        self.holdings.blocks(root, slot, most, members)
+    }
+
+    pub(crate) fn terms(&self, cx: &Env) -> Terms<'_> {
+        let (deleted_before, is_in_touch) =
+            (self.repairer.deletions.before(), self.repairer.is_in_touch(cx));
+        Terms { holdings: &self.holdings, expiry: &self.expiry, deleted_before, is_in_touch }
+    }
+
+    pub(crate) fn unjudged<'a>(&'a self, cx: &'a Env) -> Unjudged<'a> {
+        self.repairer.unjudged(cx, &self.holdings, &self.headers)
+    }
+
+    /// The retention for the disk to keep with each claim that this process saves.
+    pub fn promise(&self) -> Promise {
+        self.holdings.ledger.promise()
+    }
+
+    /// The highest slot that this disk has ever reached.
+    pub fn reached(&self) -> Slot {
+        self.holdings.reached.slot()
+    }
+
+    /// True if the disk may have custody that could not be read.
+    pub fn is_unread(&self) -> bool {
+        self.holdings.is_unread()
+    }
+
+    /// True if the process has been paused, and has yet to notice.
+    pub fn is_paused(&self, now: Time) -> bool {
+        self.repairer.is_paused(now)
+    }
+
+    pub(super) fn is_refilling(&self) -> bool {
+        self.repairer.may_lack_blocks(&self.holdings) || self.pins.outbox.is_awaited()
+    }
+
+    pub(crate) fn is_draining(&self) -> bool {
+        self.handover.debts.is_on()
+    }
+
+    /// True while all that this node has confirmed is freshly confirmed elsewhere, or has expired.
+    pub fn is_safe_to_wipe(&self) -> bool {
+        self.handover.is_safe_to_wipe(&self.holdings, &self.repairer)
+    }
+
+    /// What is owed and not held, and how far a drain has come.
+    pub fn status(&self) -> CustodyStatus {
+        CustodyStatus {
+            refilling: self.is_refilling(),
+            to_fetch: self.holdings.jobs.to_fetch(),
+            unobtainable: self.holdings.jobs.unobtainable().count(),
+            draining: self.handover.debts.is_on(),
+            to_hand_over: self.handover.debts.open().len(),
+        }
+    }
+
+    /// True if an emptied node would not learn of some pin that this one has confirmed.
+    pub fn has_unrecorded_pins(&self) -> bool {
+        self.pins.outbox.current_keepers().next().is_some()
+            && self.pins.outbox.has_unrecorded()
+            && !self.is_safe_to_wipe()
+    }
+
+    /// The roots that a drain still waits for.
+    pub fn to_hand_over(&self) -> Vec<Root> {
+        self.handover.debts.open().collect()
+    }
+
+    /// The roots that readiness has stopped waiting for.
+    pub fn unobtainable(&self) -> Vec<Root> {
+        self.holdings.jobs.unobtainable().collect()
+    }
+
+    /// True if the disk has had no pause for 5 s.
+    pub fn is_disk_slow(&self, now: Time) -> bool {
+        self.holdings.writes().is_slow(now)
+    }
+
+    /// True if the disk has refused every save for a second.
+    pub fn is_disk_failing(&self, now: Time) -> bool {
+        self.holdings.writes().is_failing(now)
+    }
+
+    /// The memory that the saves under way hold.
+    pub fn saving_bytes(&self) -> u64 {
+        self.holdings.writes().bytes()
+    }
+
+    /// Panics if the parts disagree.
+    pub fn check_invariants(&self) {
+        self.holdings.check_invariants();
+    }
+}

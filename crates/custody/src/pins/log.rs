@@ -1,0 +1,119 @@
+//! Keeps the records of other validators' pins.
+//!
+//! An owner may lose its disk once its keepers have acknowledged a record, so the answer waits for the sync.
+//! One sync is under way at a time, and all messages that come meanwhile share the next.
+//!
+//! A node with no keepers adds its own records to the same log.
+
+use std::collections::BTreeMap;
+
+use swell_types::wire::repair::Repair;
+use swell_types::{PeerId, PinRecord, PublicKey};
+
+use super::records::Records;
+use crate::chain::validator_key;
+use crate::cx::Cx;
+use crate::holdings::Holdings;
+use crate::ledger::Retention;
+use crate::{DiskJob, Output};
+
+/// So many messages of one owner may wait for a sync. It sends the others again.
+const MAX_WAITING: usize = 256;
+
+/// One message of an owner.
+#[derive(Clone, Debug)]
+struct Batch {
+    session: u32,
+    numbers: (u64, u64),
+    records: Vec<(PublicKey, PinRecord)>,
+}
+
+type Batches = BTreeMap<(PeerId, PublicKey), Vec<Batch>>;
+
+#[derive(Clone, Debug, Default)]
+pub struct RecordLog {
+    pub records: Records,
+    /// The messages whose sync is under way.
+    syncing: Option<Batches>,
+    waiting: Batches,
+    /// This node's own records that wait for the next sync.
+    own: Vec<(PublicKey, PinRecord)>,
+}
+
+impl RecordLog {
+    /// An owner has sent records for this node to keep. Those that find no room are not acknowledged.
+    pub fn on_pins(
+        &mut self,
+        cx: &mut Cx,
+        holdings: &Holdings,
+        peer: PeerId,
+        session: u32,
+        numbers: (u64, u64),
+        records: &[PinRecord],
+    ) {
+        let Some(owner) = validator_key(cx, peer) else { return };
+        let owners = cx.quorum.candidates().len();
+        if !records.is_empty()
+            && !self.records.has_room(owner, owners, holdings.ledger.claim_count())
+        {
+            return;
+        }
+        let records = Vec::from_iter(
+            records.iter().map(|&it| (owner, Records::to_keep(it, &holdings.ledger.retention))),
+        );
+        self.keep(cx, holdings, &records);
+        let waiting = self.waiting.entry((peer, owner)).or_default();
+        if waiting.len() < MAX_WAITING {
+            waiting.push(Batch { session, numbers, records });
+        }
+        self.sync_records(cx);
+    }
+
+    pub fn keep(&mut self, cx: &Cx, holdings: &Holdings, records: &[(PublicKey, PinRecord)]) {
+        let reached = holdings.reached.slot().max(cx.frontier());
+        for &record in records {
+            self.records.insert(cx.now, record, reached, &holdings.ledger.retention);
+        }
+    }
+
+    pub fn keep_own(&mut self, cx: &mut Cx, holdings: &Holdings, record: PinRecord) {
+        let record = (cx.members.key(), record);
+        self.keep(cx, holdings, &[record]);
+        self.own.push(record);
+        self.sync_records(cx);
+    }
+
+    fn sync_records(&mut self, cx: &mut Cx) {
+        if self.syncing.is_some() || (self.waiting.is_empty() && self.own.is_empty()) {
+            return;
+        }
+        let syncing = self.syncing.insert(std::mem::take(&mut self.waiting));
+        let mut records = std::mem::take(&mut self.own);
+        records.extend(syncing.values_mut().flatten().flat_map(|it| it.records.drain(..)));
+        if records.is_empty() {
+            return self.on_synced(cx, true);
+        }
+        cx.disk(DiskJob::Pins { records, is_all: false });
+    }
+
+    /// After a failure the owners get no answer, and send their records again.
+    pub fn on_synced(&mut self, cx: &mut Cx, is_synced: bool) {
+        let synced = self.syncing.take().unwrap_or_default();
+        for ((peer, owner), batches) in synced.into_iter().filter(|_| is_synced) {
+            let mut answer = None;
+            for Batch { session, numbers: (after, upto), .. } in batches {
+                let upto = self.records.on_numbers(owner, session, after, upto);
+                answer = Some(Repair::PinsKept { session, upto });
+            }
+            answer.into_iter().for_each(|answer| cx.answer(peer, answer));
+        }
+        self.sync_records(cx);
+    }
+
+    /// Drops the records that have ended, from the lists and in time from the disk.
+    pub fn on_tick(&mut self, cx: &mut Cx, retention: &Retention) {
+        self.records.relist(cx.now, retention);
+        let rewrite = self.records.compact(cx.now, retention, cx.members);
+        cx.outputs.extend(rewrite.map(Output::Disk));
+    }
+}

@@ -1,0 +1,51 @@
+//! How far blocks have been deleted, here and at honest peers.
+//!
+//! A deletion shows that a slot was past both its slots and its time. That stays true after the retention is raised,
+//! and after a restart has made every node forget how old the slot is.
+
+use std::collections::BTreeSet;
+
+use swell_types::quorum::Weight;
+use swell_types::{Slot, Time, quorum};
+
+use crate::DiskJob;
+use crate::cx::Cx;
+use crate::passes::Passes;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Deletions {
+    /// Earlier slots have been deleted by an earlier process on this disk, or by an honest peer.
+    pub on_disk: Slot,
+    /// A quorum without this node has deleted no slot from this one on, so its own deletions prove nothing there.
+    kept_from: Option<Slot>,
+    /// All of a follower's upstreams have deleted earlier slots.
+    upstream: Slot,
+}
+
+impl Deletions {
+    /// Earlier slots have been deleted, perhaps under a shorter retention.
+    pub fn before(&self) -> Slot {
+        self.on_disk.min(self.kept_from.unwrap_or(Slot::MAX)).max(self.upstream)
+    }
+
+    /// A validator stores what an honest peer has deleted, since all the disks that did so may be replaced.
+    pub fn on_lists(&mut self, cx: &mut Cx, lists: &Passes) {
+        let deleted = lists.since(Time::ZERO).map(|(peer, list)| (peer, list.deleted_before));
+        if cx.is_follower() {
+            self.upstream = deleted.map(|it| it.1).min().unwrap_or(0);
+            return;
+        }
+        // A peer that names no slot has a new disk, or still has the shorter retention.
+        let (epoch, deleted) = (cx.quorum.epoch(), Vec::from_iter(deleted.filter(|it| it.1 > 0)));
+        let is_kept_from = |slot: &Slot| {
+            Weight::of(epoch, deleted.iter().filter(|it| it.1 <= *slot).map(|it| it.0)).is_quorum()
+        };
+        self.kept_from =
+            BTreeSet::from_iter(deleted.iter().map(|it| it.1)).into_iter().find(is_kept_from);
+        let honest = quorum::honest_max(epoch, deleted).unwrap_or(0);
+        if honest > self.on_disk {
+            self.on_disk = honest;
+            cx.disk(DiskJob::DeletedBefore(honest));
+        }
+    }
+}
