@@ -93,6 +93,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 
 ## How we know
 
+- [One rig and one checker](one-rig.md) for the tests on real processes.
 - [Faults under load, checked against each promise](faults-under-load.md).
 - [The tests that changed with wire version 5](changed-tests-of-wire-5.md): a verdict on each, and which got weaker.
 - [The known issues after the ledger](known-issues-after-the-ledger.md), and [earlier ones in figures](known-issues-in-figures.md).

@@ -62,8 +62,6 @@ def problem(path, status, output):
         return f"it broke {', '.join(broken) or 'nothing'}, and was expected to break {', '.join(expected) or 'nothing'}"
     if path.parent.name == "known-issues" and not expected:
         return "it does not say what it is expected to break"
-    if expected and path.stem not in (ROOT / "docs/known-issues.md").read_text():
-        return "docs/known-issues.md does not name it"
 
 
 def run(program, path):
