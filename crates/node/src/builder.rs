@@ -43,6 +43,7 @@ pub struct Builder {
     sets: Vec<ValidatorSet>,
     source: Source,
     listen: SocketAddr,
+    advertised: Vec<String>,
     data_dir: PathBuf,
     genesis_unix_ms: Option<u64>,
     slot: Option<Slot>,
@@ -77,6 +78,7 @@ impl Builder {
             sets: vec![validators],
             source: Source::Chain,
             listen,
+            advertised: Vec::new(),
             data_dir: data_dir.into(),
             genesis_unix_ms: None,
             store: Options::default(),
@@ -125,6 +127,7 @@ impl Builder {
         builder.coding_threads = file.coding_threads.unwrap_or(builder.coding_threads);
         builder.tick = file.tick_us.map_or(builder.tick, Duration::from_micros);
         Ok(builder
+            .advertise(&file.advertise)
             .follow(file.upstreams.clone())
             .followers(file.followers.clone())
             .other_followers(file.other_followers.unwrap_or(0)))
@@ -134,6 +137,13 @@ impl Builder {
     /// remembers every set that it has taken, here or through [`Node::set_validators`](crate::Node::set_validators).
     pub fn then(mut self, validators: ValidatorSet) -> Self {
         self.sets.push(validators);
+        self
+    }
+
+    /// Where peers can dial this node: up to four `host:port`, best first. Peers learn of them within seconds, and
+    /// prefer them to the roster's address. The node looks up any names itself, and again every few seconds.
+    pub fn advertise(mut self, addresses: impl IntoIterator<Item = impl ToString>) -> Self {
+        self.advertised.extend(addresses.into_iter().map(|it| it.to_string().trim().into()));
         self
     }
 

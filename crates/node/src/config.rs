@@ -55,6 +55,9 @@ pub struct ConfigFile {
     pub data_dir: PathBuf,
     /// The UDP address on which peers are met. `[::]` takes IPv4 as well.
     pub listen: SocketAddr,
+    /// See [`Builder::advertise`](crate::Builder::advertise).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub advertise: Vec<String>,
     /// The loopback address of the HTTP API.
     pub api: SocketAddr,
     /// The API's bearer token.
@@ -150,6 +153,7 @@ impl ConfigFile {
             key_file: "key".into(),
             data_dir: "data".into(),
             listen,
+            advertise: Vec::new(),
             api,
             token_file: "token".into(),
             read_token_file: None,

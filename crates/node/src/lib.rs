@@ -48,6 +48,7 @@
 #![cfg_attr(not(feature = "http"), allow(dead_code, reason = "some is only for the API"))]
 #![warn(unnameable_types)]
 
+pub mod advertise;
 mod builder;
 mod clock;
 pub mod config;

@@ -148,7 +148,7 @@ impl SocketId {
 }
 
 #[rustfmt::skip]
-fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 34] {
+fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 37] {
     let Status { swarm, store, items, .. } = status;
     let provided = swarm.lanes.iter().filter(|lane| lane.provider.is_some()).count();
     let silent = swarm.peers.iter().filter(|peer| peer.silent).count();
@@ -165,6 +165,9 @@ fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 34] {
         ("connections", "Connections that are up", status.connections as f64),
         ("silent_peers", "Connected peers that have stopped answering", silent as f64),
         ("narrow_paths", "Connections on which chunks must be split", status.narrow_paths as f64),
+        ("advertised_addresses", "Addresses in this node's signed record", status.addresses.advertised.len() as f64),
+        ("address_records", "Other keys whose address records this node has", status.addresses.records as f64),
+        ("address_records_unproven", "Those of them that have answered at none of their addresses", status.addresses.unproven as f64),
         ("lanes", "Lanes in the current epoch", swarm.lanes.len() as f64),
         ("subscribed_lanes", "Other lanes for which the node has a provider", provided as f64),
         ("subscribers", "Peers that take this node's lane from it", swarm.subscribers as f64),
@@ -212,7 +215,7 @@ fn totals(status: &Status) -> [(&'static str, &'static str, u64); 14] {
 }
 
 #[rustfmt::skip]
-fn families(status: &Status) -> [(&'static str, &'static str, &'static str, Counts); 14] {
+fn families(status: &Status) -> [(&'static str, &'static str, &'static str, Counts); 15] {
     let (all, ItemsStatus { cache, work }) = (status.counters.clone(), &status.items);
     [
         ("sent_bytes", "Wire bytes sent", "purpose", all.sent_bytes),
@@ -221,6 +224,7 @@ fn families(status: &Status) -> [(&'static str, &'static str, &'static str, Coun
         ("offences", "Rejected chunks, proofs, headers and the like", "kind", all.offences),
         ("incidents", "Losses, repairs and changes of provider", "kind", all.incidents),
         ("transport_dropped", "Things that the transport dropped", "reason", fields(all.transport.dropped)),
+        ("address_events", "Address records that were signed, taken or refused, and probes of their addresses", "event", fields(status.addresses.events)),
         ("queue_overflows", "Work that found its queue full", "queue", fields(all.overflows)),
         ("clients_shed", "Clients that were refused or cut off", "reason", all.shed),
         ("cache_hits", "Items of blocks that were in the cache", "source", named([("known", cache.known_hits), ("ahead", cache.ahead_hits)])),

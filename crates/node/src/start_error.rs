@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use swell_store::OpenError;
 
+use crate::advertise::BadAdvertisement;
 use crate::config::FileError;
 use crate::error::Error;
 use crate::followers::BadFollowing;
@@ -69,6 +70,9 @@ pub enum StartError {
     /// The upstreams or the followers are wrong.
     #[error(transparent)]
     Following(#[from] BadFollowing),
+    /// The addresses to advertise are wrong.
+    #[error(transparent)]
+    Advertise(#[from] BadAdvertisement),
     /// The system had no threads or descriptors to give.
     #[error("the system refused a thread or a descriptor ({0}); raise this process's limits")]
     System(#[from] io::Error),

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use swell_codec::Root;
 use swell_protocol::Reason;
+pub use swell_protocol::addresses::{AddressEvents, AddressStatus};
 pub use swell_protocol::{
     AheadStatus, BlockState, BlockStatus, CustodyStatus, LaneStatus, NextEpoch, PeerStatus, Remote,
     RosterStatus, Status as SwarmStatus, UpstreamStatus,
@@ -44,6 +45,10 @@ pub struct Status {
     /// Who allows its signatures, and whether it is a spare.
     #[serde(default)]
     pub signing: SigningStatus,
+    /// What it advertises, and the address records that it has of others.
+    #[serde(default)]
+    #[cfg_attr(feature = "http", schema(value_type = Object))]
+    pub addresses: AddressStatus,
     /// The disk.
     pub store: StoreStatus,
     /// The cache of items, and what it has saved.

@@ -15,7 +15,7 @@ use swell_types::{
     Answer, Enrolment, Epoch, Event, GuardNews, PeerId, PublicKey, Slot, Span, Time,
 };
 
-use crate::{Faults, Query, QueryId, Reply, Swarm, custody, live, signing};
+use crate::{Faults, Query, QueryId, Reply, Swarm, addresses, custody, live, signing};
 
 /// A [`Swarm`], or something wrapped around one.
 ///
@@ -85,6 +85,8 @@ pub enum Input {
     Live(live::Input),
     /// For custody.
     Custody(custody::Input),
+    /// For the directory of address records. With none of these, it does nothing.
+    Addresses(addresses::Input),
     /// The two ends of a validator's link, before it is announced. With none, a peer that has crashed waits for its key.
     Path(PeerId, Path),
     /// A beacon has come from a peer, outside its link. With `None`, a connection can now carry beacons.
@@ -129,6 +131,8 @@ impl From<custody::DiskNews> for Input {
 pub enum Output {
     /// For the transport or the codec.
     Live(live::Output),
+    /// For whatever dials.
+    Addresses(addresses::Output),
     /// For the disk.
     Disk(custody::DiskJob),
     /// Keep these spans of other validators' signatures. They cover all earlier ones, and must be synced

@@ -12,7 +12,9 @@
 //! | [`signing`] | whether a slot may be signed |
 //!
 //! From what those know, it decides its own [readiness](Swarm::readiness) and the [`Reply`] to each client's [`Query`].
+//! Its [`addresses`] say where to dial the peers that have moved.
 
+pub mod addresses;
 mod engine;
 mod knowledge;
 mod queries;

@@ -20,6 +20,7 @@
 //! What is read is intact, damaged or *unread*. Nothing unread is deleted, overwritten or called
 //! missing: it shows in [`Store::health`], and [`Store::retry`] reads it again.
 
+mod addresses;
 mod ages;
 mod batch;
 mod custody;

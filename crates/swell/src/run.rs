@@ -43,6 +43,9 @@ pub struct Settings {
     /// The UDP address on which peers are met
     #[arg(long, env = "SWELL_LISTEN", value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
+    /// Where peers can dial this node, best first [default: its address in the roster]
+    #[arg(long, env = "SWELL_ADVERTISE", value_name = "HOST:PORT,…", value_delimiter = ',')]
+    advertise: Option<Vec<String>>,
     /// The loopback address of the HTTP API
     #[arg(long, env = "SWELL_API", value_name = "IP:PORT")]
     api: Option<SocketAddr>,
@@ -134,6 +137,7 @@ impl Settings {
             key_file: self.key_file.unwrap_or(file.key_file),
             data_dir: self.data_dir.unwrap_or(file.data_dir),
             listen: self.listen.unwrap_or(file.listen),
+            advertise: self.advertise.unwrap_or(file.advertise),
             api: self.api.unwrap_or(file.api),
             token_file: self.token_file.unwrap_or(file.token_file),
             read_token_file: self.read_token_file.or(file.read_token_file),

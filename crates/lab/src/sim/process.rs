@@ -219,6 +219,8 @@ impl Process {
             }
             // The checks hold a node to its supply from the sync on, which is earlier.
             Output::Recorded(..) | Output::Spare(..) => {}
+            // No simulated node advertises.
+            Output::Addresses(_) => {}
             Output::Reply { id, reply } => {
                 if let Some((root, answer)) = parts.client.on_reply(now, id, reply) {
                     self.answer(now, root, answer, parts);

@@ -43,6 +43,7 @@ impl Builder {
         if config.rounds_per_height.get() > 1 && self.genesis_unix_ms.is_some() {
             return Err(StartError::RoundsByClock);
         }
+        crate::advertise::check(&self.advertised)?;
         self.following.check(config.key.public())?;
         if self.following.upstreams.is_empty() {
             self.guards.shared(&self.network())?;

@@ -14,7 +14,7 @@ use super::{Builder, cores};
 use crate::clock::Timetable;
 use crate::driver::sets::Sets;
 use crate::driver::{
-    AddressBook, Clients, DiskThreads, Driver, Items, Preparation, Workers, inbox,
+    AddressBook, Clients, DiskThreads, Driver, Items, Locator, Preparation, Workers, inbox,
 };
 use crate::handle::{BlockingJobs, Node, Shared, StoreRef};
 use crate::items::Stock;
@@ -87,6 +87,11 @@ impl Builder {
         config.withdrawn_sets = sets.withdrawn(&addresses);
         addresses.upstreams = self.following.upstreams;
         addresses.brief(&mut transport);
+        let records = store.recalled_addresses();
+        transport.records.replace(&records);
+        addresses.set_proven(&records, &mut transport);
+        restored.push(Input::Addresses(swell_protocol::addresses::Input::Restored(records)));
+        let locator = Locator::new(config.chain, self.advertised, now.real, mailer.clone());
         let epochs = addresses.epochs();
 
         let disk = DiskThreads::new(Arc::new(store), mailer.clone())?;
@@ -115,6 +120,7 @@ impl Builder {
             engine,
             transport,
             addresses,
+            locator,
             sets,
             disk,
             guards: guards.clone(),

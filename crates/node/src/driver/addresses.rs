@@ -8,7 +8,8 @@ use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use swell_protocol::{Calendar, Epoch, PeerId, PublicKey, Slot};
+use swell_protocol::wire::addresses::KnownRecord;
+use swell_protocol::{Calendar, DialPolicy, Epoch, Membership, PeerId, PublicKey, Slot};
 
 use super::inbox::Mailer;
 use super::sets::Source;
@@ -58,6 +59,8 @@ pub struct AddressBook {
     names: BTreeMap<PeerId, Name>,
     /// The addresses that the welcome epochs give as numbers.
     numeric: HashSet<SocketAddr>,
+    /// The best proven address of each validator that has an address record.
+    proven: Vec<SocketAddr>,
     /// How many lookups are under way.
     lookups: usize,
     look_up: fn(&str, IpAddr, usize) -> Option<SocketAddr>,
@@ -103,6 +106,7 @@ impl AddressBook {
             movers,
             names,
             numeric: HashSet::new(),
+            proven: Vec::new(),
             lookups: 0,
             look_up,
             mailer,
@@ -221,7 +225,32 @@ impl AddressBook {
     /// Where they are, as far as that is known.
     fn listed(&self) -> HashSet<SocketAddr> {
         let found = self.names.values().filter_map(|name| name.address);
-        self.numeric.iter().copied().chain(found).collect()
+        self.numeric.iter().chain(&self.proven).copied().chain(found).collect()
+    }
+
+    /// Has the validators that have moved come first in a flood, as they did at their old addresses.
+    pub fn set_proven(&mut self, records: &[KnownRecord], transport: &mut Transport) {
+        let validators = records.iter().filter(|it| self.latest.find(&it.record.key()).is_some());
+        self.proven = validators.filter_map(|known| known.proven().next()).collect();
+        transport.list(self.listed());
+    }
+
+    /// Which addresses from records this node may dial, given those that it advertises.
+    pub fn policy(&self, members: &Membership, advertised: Vec<SocketAddr>) -> DialPolicy {
+        let upstreams = self.upstreams.iter().filter_map(|it| it.address.as_ref());
+        let own = upstreams.chain(members.my_entry().and_then(|it| it.address.as_ref()));
+        let resolved = |peer| self.names.get(&peer)?.address;
+        let policy = match self.upstreams.is_empty() {
+            true => DialPolicy::default().with_roster(members.current_epoch(), resolved),
+            // A follower's names are those of its upstreams.
+            false => (0..)
+                .map(PeerId)
+                .zip(&self.upstreams)
+                .filter_map(|(peer, it)| it.address.as_ref().and(resolved(peer)))
+                .fold(DialPolicy::default(), DialPolicy::with_own)
+                .with_roster(members.current_epoch(), |_| None),
+        };
+        own.filter_map(|it| it.parse().ok()).chain(advertised).fold(policy, DialPolicy::with_own)
     }
 
     /// Where to dial a validator. If future epochs give it other addresses, it may or may not have

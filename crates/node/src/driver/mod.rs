@@ -10,6 +10,7 @@ mod disk;
 mod early;
 pub mod inbox;
 mod items;
+mod locator;
 mod prepare;
 pub mod queries;
 mod requests;
@@ -43,6 +44,7 @@ pub use clients::Clients;
 pub use disk::DiskThreads;
 use inbox::Inbox;
 pub use items::{Items, SharedStock};
+pub use locator::Locator;
 pub use prepare::Preparation;
 use sets::Sets;
 use sleep::Ticker;
@@ -67,6 +69,7 @@ pub struct Driver {
     pub engine: Box<dyn Engine>,
     pub transport: Transport,
     pub addresses: AddressBook,
+    pub locator: Locator,
     pub sets: Sets,
     pub disk: DiskThreads,
     pub guards: Arc<Guards>,
@@ -200,6 +203,7 @@ impl Driver {
         self.take_disk_news();
         self.retry_reads();
         self.addresses.expire_lookups(self.now.real, &mut self.transport);
+        self.tend_locator();
         let mut pause = CHORE_INTERVAL;
         if let Some(timetable) = &self.timetable {
             let slot = timetable.slot();
@@ -260,6 +264,9 @@ impl Host for Driver {
     }
 
     fn poll_input(&mut self) -> Option<Input> {
+        if let Some(input) = self.locator.poll_input() {
+            return Some(input);
+        }
         let beacon = self.transport.poll_beacon().map(|(peer, it)| Input::Beacon(peer, it));
         let spare = |(peer, message)| custody::Input::Spare(peer, message).into();
         let refused = |(peer, slot)| custody::Input::Refused(peer, slot).into();
@@ -267,7 +274,11 @@ impl Host for Driver {
             .or_else(|| self.transport.refusals.pop_first().map(refused))
             .or_else(|| self.transport.poll_spare().map(spare))
             .or_else(|| self.transport.poll_path().map(|(peer, path)| Input::Path(peer, path)))
-            .or_else(|| self.transport.poll_input().map(Input::Live))
+            .or_else(|| {
+                let input = self.transport.poll_input()?;
+                self.locator.observe(&input, &self.transport, |peer| self.addresses.key_of(peer));
+                Some(Input::Live(input))
+            })
     }
 
     fn send_room(&self) -> usize {
@@ -292,6 +303,7 @@ impl Host for Driver {
         let answer = self.items.planner.on_output(self.engine.swarm(), &output);
         match output {
             Output::Live(output) => self.obey_live(output),
+            Output::Addresses(output) => self.obey_directory(output),
             Output::Disk(job) => {
                 let dropped = match job {
                     DiskJob::Load(..) => &mut self.workers.dropped.load,
@@ -354,9 +366,7 @@ impl Driver {
     fn obey_live(&mut self, output: live::Output) {
         use live::Output::{Close, Cut, Dial, Items, Mend, Pack, Rebuild, Recipe, Remember, Slice};
         match output {
-            Dial(peer) => {
-                self.addresses.dial(self.engine.swarm().slot(), peer, &mut self.transport)
-            }
+            Dial(peer) => self.dial(peer),
             Close(peer) => {
                 self.transport.close(self.now, peer);
             }

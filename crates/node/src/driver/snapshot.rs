@@ -39,6 +39,7 @@ impl Status {
             narrow_paths,
             unobtainable_roots: swarm.unobtainable().into_iter().take(MAX_LISTED_ROOTS).collect(),
             signing: driver.guards.status(swarm),
+            addresses: swarm.directory().status(),
             store: StoreStatus {
                 fault: fault.or_else(|| {
                     swarm.is_disk_slow(driver.now.time).then(|| Reason::DiskSlow.to_string())

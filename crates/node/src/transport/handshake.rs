@@ -22,7 +22,7 @@ use super::gate::Admission;
 use super::session::Stage;
 use super::version::VERSION;
 use super::{
-    Kind, NO_COMMON_VERSION, OVER_ALLOWANCE, REPLACED, STRANGER, Transport, WARNINGS, quic,
+    Kind, NO_COMMON_VERSION, OVER_ALLOWANCE, REPLACED, STRANGER, Transport, WARNINGS, lookup, quic,
 };
 use crate::clock::Now;
 
@@ -89,6 +89,13 @@ impl Transport {
         self.unreached.contains(&peer)
     }
 
+    /// The key of a peer's connection, and the address at which it proved that.
+    pub fn handshake_of(&self, peer: PeerId) -> Option<(PublicKey, SocketAddr)> {
+        let session = self.sessions[self.by_peer.get(&peer)?.0].as_ref()?;
+        let is_open = matches!(session.stage, Stage::Unconfirmed(_) | Stage::Settled(_));
+        Some((quic::peer_key(&session.connection).filter(|_| is_open)?, session.origin))
+    }
+
     pub(super) fn accept(&mut self, now: Now, incoming: Incoming) {
         let remote = incoming.remote_address();
         let proven = incoming.remote_address_validated();
@@ -144,6 +151,10 @@ impl Transport {
             self.warn(now, remote, &complaint);
             return self.lose(now, handle, NO_COMMON_VERSION);
         };
+        if let Some(answer) = self.records.answer(&session.connection) {
+            session.close(now, &mut self.wire, lookup::ANSWERED, answer);
+            return self.lose(now, handle, lookup::ANSWERED);
+        }
         let was_accepted = session.stage == Stage::Accepting;
         let key = quic::peer_key(&session.connection).filter(|&key| key != self.key);
         let (peer, complaint) = match session.stage {

@@ -25,6 +25,7 @@
 //! | `inputs` | when packets are decoded, and what they keep in memory |
 //! | `gauge` | when the socket's receive buffer is too full |
 //! | `probe` | how to ask who is at an address |
+//! | `lookup` | how a stranger asks for an address record |
 //! | `wire` | the count of bytes and drops |
 
 mod allowance;
@@ -38,6 +39,7 @@ mod gauge;
 mod handshake;
 mod helpers;
 mod inputs;
+mod lookup;
 mod pass;
 mod path;
 mod probe;
@@ -75,7 +77,7 @@ use handshake::Dial;
 use helpers::Helpers;
 use inputs::Inputs;
 use pass::Passes;
-pub use probe::{Probed, probe};
+pub use probe::{Probed, Prober, probe};
 use quic::QuicClock;
 pub use quic::QuicSettings;
 use session::{Session, Stage};
@@ -108,6 +110,8 @@ pub struct Transport {
     pub slot: Slot,
     /// The slots that peers have named when they refused this node's key, until the driver takes them.
     pub refusals: BTreeMap<PeerId, Slot>,
+    /// The address records that strangers may ask for.
+    pub records: lookup::Records,
     settings: QuicSettings,
     endpoint: Endpoint,
     clock: QuicClock,
@@ -158,6 +162,7 @@ impl Transport {
             slot: 0,
             refusals: BTreeMap::new(),
             seats: Seats::default(),
+            records: lookup::Records::default(),
             endpoint: settings.endpoint(),
             passes: settings.passes(),
             settings,

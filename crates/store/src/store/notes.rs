@@ -1,18 +1,19 @@
 //! Reading and writing the small files beside custody: slots, ages, rates, tombstones, pins and the witness record.
 //!
 //! A file that cannot be read is a fault, is not overwritten, and is read again. A write that fails is a fault too,
-//! and stays due. Only the ages, the rates and the proposers may be lost, since that costs no promise.
+//! and stays due. Only the ages, the rates, the proposers and the address records may be lost, since that costs no promise.
 
 use std::io;
 
 use swell_protocol::custody::DiskNews;
+use swell_protocol::wire::addresses::KnownRecord;
 use swell_protocol::{ClaimKey, LinkRates, PublicKey, Slot, Span};
 
 use super::Store;
 use crate::error::Fault;
 use crate::mutex::locked;
 use crate::slots::Slots;
-use crate::{ages, proposers, rates};
+use crate::{addresses, ages, proposers, rates};
 
 /// What this process would have those files say. Its lock is never held across I/O.
 #[derive(Default)]
@@ -25,6 +26,8 @@ pub(crate) struct Hints {
     /// Rates that have yet to be written.
     rates: Option<LinkRates>,
     proposers: proposers::Names,
+    /// Address records that have yet to be written.
+    addresses: Option<Vec<KnownRecord>>,
     /// The synced state of the drain mark.
     pub is_draining: bool,
 }
@@ -84,6 +87,16 @@ impl Store {
     /// The proposers that were last written, unless their file is damaged.
     pub fn recalled_proposers(&self) -> Vec<(Slot, PublicKey)> {
         proposers::read(&*self.disk, &self.seal)
+    }
+
+    /// Takes all the address records that the node knows, for the next process. It does not touch the disk.
+    pub fn note_addresses(&self, records: Vec<KnownRecord>) {
+        locked(&self.hints).addresses = Some(records);
+    }
+
+    /// The address records that were last written, unless both their files are damaged.
+    pub fn recalled_addresses(&self) -> Vec<KnownRecord> {
+        addresses::read(&*self.disk, &self.seal)
     }
 
     /// Reads a directory that has come into use, and merges it with what this process knows.
@@ -171,6 +184,7 @@ impl Store {
             log("ages", self.write_ages());
         }
         let pins = if are_pins_due { locked(&self.pins).flush(disk, seal) } else { Ok(()) };
+        self.write_addresses();
         let outcomes = [
             ("traces", witness),
             ("deleted", tombstones),
@@ -185,6 +199,16 @@ impl Store {
             (Fault::from(error) != Fault::NoDescriptors).then_some(Fault::Unwritten(cause))
         };
         locked(&self.health).unwritten = outcomes.into_iter().find_map(fault);
+    }
+
+    /// Records that the disk refuses stay due, unless newer ones have come.
+    fn write_addresses(&self) {
+        let Some(records) = locked(&self.hints).addresses.take() else { return };
+        let outcome = addresses::write(&*self.disk, &self.seal, records.clone());
+        if outcome.is_err() {
+            locked(&self.hints).addresses.get_or_insert(records);
+        }
+        log("addresses", outcome);
     }
 
     fn write_slots(&self) -> io::Result<()> {

@@ -9,13 +9,38 @@ use bytes::Bytes;
 
 use super::primitives::get;
 use super::signing::statement;
-use super::{Field, List, Malformed, Sink, wire_struct};
+use super::{Field, List, Malformed, Sink, wire_enum, wire_struct};
 use crate::{ChainId, PublicKey, SecretKey, Signature};
 
 /// The most addresses in a record: two links with two families each, or four relays.
 pub const MAX_ADDRESSES: usize = 4;
 /// The most bytes that a later release may add to a record.
 pub const MAX_EXTENSION_BYTES: usize = 64;
+
+/// The most keys in one [`Addresses::Want`]. So many fit in the smallest packet.
+pub const MAX_WANTED: usize = 16;
+
+wire_enum! {
+    /// A message about address records.
+    pub enum Addresses {
+        /// The sender's own record, the receiver's own, or one that the receiver has asked for.
+        0 => Record { record: AddressRecord },
+        /// The sender holds records of other keys, and may be asked for them.
+        1 => Holding,
+        /// Asks for one record of each key, with at least this number, whenever the receiver can pass one on.
+        2 => Want { keys: List<(PublicKey, u64), MAX_WANTED> },
+    }
+}
+
+impl Addresses {
+    /// Roughly the packets or signature checks that the message can cost its receiver.
+    pub fn price(&self) -> usize {
+        match self {
+            Self::Record { .. } | Self::Holding => 1,
+            Self::Want { keys } => keys.0.len().max(1),
+        }
+    }
+}
 
 /// The family (4 or 6), the address and the port.
 impl Field for SocketAddr {
@@ -92,6 +117,53 @@ impl AddressRecord {
     /// The addresses, best first.
     pub fn addresses(&self) -> &[SocketAddr] {
         &self.advertisement.addresses.0
+    }
+}
+
+wire_struct! {
+    /// A checked record, and which of its addresses are *proven*: this node has had a handshake with the key there.
+    /// It is kept on disk, and never sent.
+    pub struct KnownRecord {
+        /// The record.
+        pub record: AddressRecord,
+        /// A bit for each proven address, with the lowest for the first.
+        pub proven: u8,
+    }
+}
+
+impl KnownRecord {
+    /// A record with no proven address.
+    pub fn new(record: AddressRecord) -> Self {
+        Self { record, proven: 0 }
+    }
+
+    fn addresses(&self, is_proven: bool) -> impl Iterator<Item = SocketAddr> {
+        let all = self.record.addresses().iter().enumerate();
+        all.filter(move |(nth, _)| (self.proven >> nth & 1 == 1) == is_proven).map(|(_, &it)| it)
+    }
+
+    /// The proven addresses, best first.
+    pub fn proven(&self) -> impl Iterator<Item = SocketAddr> {
+        self.addresses(true)
+    }
+
+    /// The others, best first.
+    pub fn unproven(&self) -> impl Iterator<Item = SocketAddr> {
+        self.addresses(false)
+    }
+
+    /// Notes a handshake with the key, and returns true if that proves an address for the first time.
+    pub fn prove(&mut self, address: SocketAddr) -> bool {
+        let before = self.proven;
+        for (nth, &listed) in self.record.addresses().iter().enumerate() {
+            self.proven |= u8::from(listed == address) << nth;
+        }
+        self.proven != before
+    }
+
+    /// True if an address is proven, or the record names none.
+    pub fn may_pass_on(&self) -> bool {
+        self.proven != 0 || self.record.addresses().is_empty()
     }
 }
 

@@ -1,12 +1,13 @@
 //! The messages that the live path carries for other parts.
 
+use super::addresses::Addresses;
 use super::lookup::Lookup;
 use super::repair::Repair;
 use super::signing::Signing;
 use super::wire_enum;
 
 wire_enum! {
-    /// A message between two nodes' custody, or between their signers.
+    /// A message between two nodes' custody, their signers, or their directories of addresses.
     pub enum Control {
         /// About the state of the chain, or about one root.
         0 => Lookup { message: Lookup },
@@ -14,6 +15,8 @@ wire_enum! {
         1 => Repair { message: Repair },
         /// About what a key has signed.
         2 => Signing { message: Signing },
+        /// About where a key can be dialled.
+        3 => Addresses { message: Addresses },
     }
 }
 
@@ -24,6 +27,7 @@ impl Control {
             Self::Lookup { message } => message.price(),
             Self::Repair { message } => message.price(),
             Self::Signing { message } => message.price(),
+            Self::Addresses { message } => message.price(),
         }
     }
 }
