@@ -188,11 +188,18 @@ func TestEveryCallOfTheAPI(t *testing.T) {
 	}))
 	n.expect(bytes.Equal(read, block[:700_000]) && end.Verdict == "available" && end.Root == (<-streamed).Root, end)
 
+	var fed []FeedItem
+	collect := func(item FeedItem) error { fed = append(fed, item); return nil }
+	check(reader.Blocks(ctx, FeedRequest{}, collect))
+	check(reader.Blocks(ctx, FeedRequest{After: fed[1].Cursor}, collect))
+	n.expect(len(fed) == 5 && bytes.Equal(fed[1].Bytes, block) && fed[2].Root == end.Root && fed[4].Cursor == fed[2].Cursor, "another feed")
+
 	refused := func(_ any, err error) error { return err }
 	for _, it := range [][2]error{
 		{ErrMissing, refused(reader.Evidence(ctx, root, wait))},
 		{ErrMissing, refused(reader.GetByRoot(ctx, Root{1}, 0))},
 		{ErrBadCertificate, refused(reader.VerifyCertificate(ctx, certificate))},
+		{ErrCursorUnknown, proposer.Blocks(ctx, FeedRequest{After: fed[1].Cursor}, collect)},
 		{ErrOutOfTurn, refused(reader.Publish(ctx, 1, block))},
 		{ErrAlreadySigned, refused(proposer.Publish(ctx, 1, nil))},
 		{ErrReadOnly, n.client(3, "read-token").AdvanceSlot(ctx, 2)},

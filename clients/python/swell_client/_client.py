@@ -9,12 +9,14 @@ from http.client import HTTPConnection, HTTPException, HTTPResponse, IncompleteR
 from typing import Any, Self, cast
 from urllib.parse import urlencode
 
+from ._feed import Opened, read_feed
 from ._http import RETRY_PAUSE_S, Path, Refused, Transport, insist, is_transient, parts_of
 from ._types import (
     Chunk,
     Custody,
     DrainStatus,
     Event,
+    FeedItem,
     Header,
     Published,
     SigningStatus,
@@ -257,6 +259,25 @@ class Swell:
     def metrics(self) -> str:
         """Gives the text that Prometheus scrapes."""
         return self._call("GET", "/metrics").decode()
+
+    def blocks(
+        self, from_slot: int = 0, *, after: str = "", follow: bool = False
+    ) -> Iterator[FeedItem]:
+        """Gives a "start", and then every block once, in slot order unless it is marked late.
+
+        Store each item's cursor with what is made of it, and go on with `after`. A cursor that
+        is another disk's, or too old, raises "cursor_unknown" or "cursor_expired". With `follow`
+        it never ends, and waits for a node that is away.
+        """
+
+        def open_after(cursor: str, patience_s: float) -> Opened:
+            query = {"bytes": "raw", "from_slot": from_slot, "follow": int(follow)}
+            path = "/v1/blocks?" + urlencode(query | ({"after": cursor} if cursor else {}))
+            return self._open(path, {}, 0, patience_s)
+
+        later_s = math.inf if follow else self.patience_s
+        opened = open_after(after, self.patience_s)
+        return read_feed(opened, after, lambda cursor: open_after(cursor, later_s))
 
     def events(self, after: str = "") -> Iterator[Event]:
         """Gives what happens from now on, or `after` the event with that id.

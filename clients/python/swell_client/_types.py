@@ -202,3 +202,20 @@ class StreamEnd(TypedDict):
     block_bytes: NotRequired[int]
     reason: NotRequired[str]
     message: NotRequired[str]
+
+
+class FeedItem(TypedDict):
+    """One item of the feed of blocks. /openapi.json says which fields each type has."""
+
+    type: Literal["start", "block", "gap", "outage"]
+    cursor: str
+    slot: NotRequired[int]
+    proposer: NotRequired[str]
+    root: NotRequired[str]
+    block_bytes: NotRequired[int]
+    bytes: NotRequired[bytes]
+    late: NotRequired[bool]
+    reason: NotRequired[Literal["missing", "invalid", "expired"]]
+    oldest_slot: NotRequired[int]
+    first_slot: NotRequired[int]
+    last_slot: NotRequired[int]

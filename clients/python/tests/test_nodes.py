@@ -120,6 +120,11 @@ class Nodes(unittest.TestCase):
         streamed = proposer.stream(2, parts(), timeout_ms=WAIT_MS)
         self.assertEqual(self.typed("StreamEnd", next(read))["root"], streamed["root"])
         read.close()
+        start, *fed = (self.typed("FeedItem", item) for item in proposer.blocks())
+        self.assertEqual(start["oldest_slot"], 0)
+        self.assertTrue([item["bytes"] for item in fed] == [block, b"firstsecond"])
+        self.assertEqual(list(proposer.blocks(after=fed[0]["cursor"]))[1:], fed[1:])
+        self.assert_refused("cursor_unknown", lambda: reader.blocks(after=start["cursor"]))
 
         self.assertIsNone(reader.get("01" * 32, 0))
         self.assert_refused("missing", reader.evidence, root)

@@ -145,6 +145,12 @@ pub enum Error {
         /// This node's `max_block_bytes`.
         max: u64,
     },
+    /// The feed of blocks cannot go on from a cursor.
+    #[error(transparent)]
+    Cursor(#[from] swell_store::CursorError),
+    /// The disk has refused to read or to sync the feed's log.
+    #[error("cannot read or write the feed's log ({0}); try again, and check the disk")]
+    FeedUnavailable(std::io::Error),
     /// Too many calls are waiting.
     #[error("the node has too many requests waiting; try again in a moment")]
     Busy,
@@ -170,6 +176,7 @@ impl Error {
                 self,
                 Self::CatchingUp(_)
                     | Self::DiskStalled
+                    | Self::FeedUnavailable(_)
                     | Self::LeftSet
                     | Self::SharedGuard(GuardRefusal::Fault(GuardFault::Unreachable(_)))
                     | Self::OverLimit { .. }

@@ -35,6 +35,7 @@
 //! |---|---|
 //! | `handle`, `validators`, `followers`, `event`, `status`, `shed` | what a chain calls and is told |
 //! | `driver` | the network thread, and the workers that code and use the disk |
+//! | `feed` | every block once and in order, with a cursor that outlasts a crash |
 //! | `guards` | what must allow a signature, besides the data directory |
 //! | `items` | what is sent ahead, streams, recipes and drafts |
 //! | `transport` | authenticated datagrams, over QUIC |
@@ -58,6 +59,7 @@ mod driver;
 mod error;
 mod event;
 mod event_log;
+mod feed;
 mod files;
 mod followers;
 mod guards;
@@ -94,6 +96,7 @@ pub use config::{ConfigFile, RosterFile};
 pub use error::Error;
 pub use event::Event;
 pub use event_log::{EventId, Events};
+pub use feed::{FeedBlock, FeedGap, FeedItem, FeedOutage, FeedReader, FeedRequest, GapReason};
 pub use followers::{BadFollowing, Upstream};
 pub use guards::{GuardInit, GuardSetupError};
 pub use handle::{
@@ -119,7 +122,7 @@ pub use swell_protocol::{
     PublicKey, PublishError, Reason, Receipt, Roster, RosterError, Schedule, SecretKey, Signature,
     Slot, SlotBlock, SlotBlocks, Threshold, Validator, explain,
 };
-pub use swell_store::{Fault, GuardError, OpenError};
+pub use swell_store::{BadCursor, Cursor, CursorError, Fault, GuardError, OpenError};
 pub use validators::{BadEpoch, EpochFile, MAX_FUTURE_EPOCHS, MAX_SLOT, Turns, ValidatorSet};
 
 /// What [`Builder::disk`] and [`Builder::wrap_engine`] take. They are for tests that break things.

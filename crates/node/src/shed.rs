@@ -41,7 +41,7 @@ reasons! {
     DownloadMemory => "download_memory",
     /// Too many event streams were open.
     EventStream => "event_stream",
-    /// Too many readers of blocks' streams were open.
+    /// Too many readers of blocks' streams, or of the feed, were open.
     StreamReader => "stream_reader",
     /// A get ended while too many other unannounced roots were being searched for.
     Search => "search",

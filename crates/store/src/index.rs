@@ -54,7 +54,7 @@ impl Index {
         self.entries.get(&root).filter(|entry| !entry.is_deleted)
     }
 
-    fn kept(&self) -> impl Iterator<Item = &Entry> {
+    pub fn kept(&self) -> impl Iterator<Item = &Entry> {
         self.entries.values().filter(|entry| !entry.is_deleted)
     }
 

@@ -8,6 +8,7 @@
 //! | `witness` | where other validators have signed | synced before a segment is deleted |
 //! | `drain` | whether the node is draining | synced before it is answered |
 //! | `pins` | the records of other validators' pins | synced within about a second |
+//! | `feed` | the order in which blocks are given to readers | synced before a reader gets an entry |
 //! | `ages` | for how long each claim has been kept | never more than the truth |
 //! | `tombstones`, `slots`, `rates` | deleted roots, the chain's slot, the link's rates | written again after a failure, but for the rates |
 //! | `proposers` | the proposers that the chain has named last | none: it is a hint |
@@ -28,6 +29,7 @@ mod disk;
 mod drain;
 mod epochs;
 mod error;
+mod feed;
 mod format;
 mod format3;
 mod format4;
@@ -55,6 +57,7 @@ mod witness;
 pub use disk::{Directory, Disk, File, FileId, Lock, Stat};
 pub use epochs::{Epochs, Kept, Marks};
 pub use error::{Fault, OpenError};
+pub use feed::{BadCursor, Cursor, CursorError, FeedEntry, FeedFiles, FeedLog, FeedUpdate};
 pub use format::FORMAT_VERSION;
 pub use guard::{Guard, GuardError, SecondGuard};
 pub use options::Options;

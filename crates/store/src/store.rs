@@ -1,5 +1,6 @@
 //! The data directory as a whole: it joins the parts, and is all that a driver calls.
 
+mod blocks;
 mod health;
 mod jobs;
 mod migration;

@@ -12,6 +12,7 @@ mod client;
 mod doctor;
 mod drain;
 mod explain;
+mod follow;
 mod get;
 mod guard;
 mod init;
@@ -20,6 +21,7 @@ mod join;
 mod log;
 mod output;
 mod publish;
+mod root;
 mod roster;
 mod run;
 mod status;
@@ -78,6 +80,10 @@ enum Command {
     Read(stream::Args),
     /// List a slot's blocks
     Blocks(blocks::Args),
+    /// Print every block of a running node, in order, as it comes
+    Follow(follow::Args),
+    /// Print the root that a file has as a block, offline
+    Root(root::Args),
     /// Get any block's certificate, through a running validator
     Certificate(certificate::Args),
     /// Show a running validator's peers, lanes, blocks and custody
@@ -160,6 +166,8 @@ fn main() -> ExitCode {
         Command::Get(args) => get::run(args),
         Command::Read(args) => stream::run(args),
         Command::Blocks(args) => blocks::run(args),
+        Command::Follow(args) => follow::run(args),
+        Command::Root(args) => root::run(args),
         Command::Certificate(args) => certificate::run(args),
         Command::Status(args) => status::run(args),
         Command::Drain(args) => drain::run(args),

@@ -117,6 +117,7 @@ impl Builder {
             engine.handle(now.time, input);
         }
         let driver = Driver {
+            feeder: crate::feed::Feeder::start(disk.store().clone())?,
             engine,
             transport,
             addresses,
@@ -154,6 +155,7 @@ impl Builder {
             attendant: Attendant::new(self.runtime)?,
             shed: driver.clients.shed.clone(),
             events: driver.clients.events.reader(),
+            feed: driver.feeder.feed(),
             running,
             refusal: refusal.into(),
             local_addr,

@@ -5,7 +5,7 @@
 
 mod addresses;
 mod clients;
-mod crew;
+pub mod crew;
 mod disk;
 mod early;
 pub mod inbox;
@@ -76,6 +76,7 @@ pub struct Driver {
     pub workers: Workers,
     pub items: Items,
     pub clients: Clients,
+    pub feeder: crate::feed::Feeder,
     pub clock: Clock,
     /// Absent if the chain advances the slots.
     pub timetable: Option<Timetable>,
@@ -182,6 +183,9 @@ impl Driver {
             let has_failed =
                 matches!(input, Input::Custody(custody::Input::Disk(DiskNews::Draining(Err(_)))));
             self.failed_drain_marks += u64::from(has_failed);
+            if let Input::Custody(custody::Input::Disk(news)) = &input {
+                self.feeder.on_disk(news);
+            }
             self.handle(input);
         }
     }
@@ -212,6 +216,7 @@ impl Driver {
         }
         self.tend_sets();
         self.expire_streams();
+        self.feeder.tick(self.engine.swarm());
         self.disk.reserve_ahead(self.now.time, self.engine.swarm(), &self.guards);
         self.guards.warn_of_spare(self.swarm());
         if self.disk.reserver.is_watching() {
@@ -305,6 +310,9 @@ impl Host for Driver {
             Output::Live(output) => self.obey_live(output),
             Output::Addresses(output) => self.obey_directory(output),
             Output::Disk(job) => {
+                if let DiskJob::Save(save) = &job {
+                    self.feeder.on_save(save);
+                }
                 let dropped = match job {
                     DiskJob::Load(..) => &mut self.workers.dropped.load,
                     _ => &mut self.workers.dropped.custody,
@@ -348,6 +356,7 @@ impl Host for Driver {
             Output::Event(event) => {
                 if let Event::Announced(header, _) = &event {
                     self.expect(header);
+                    self.feeder.on_header(self.engine.swarm(), **header);
                 }
                 if let (Event::Dispersed(it), Some(shared)) = (&event, &self.guards.shared) {
                     shared.on_certified(self.swarm().calendar().oldest(it.header.slot));

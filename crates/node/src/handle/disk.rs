@@ -14,7 +14,7 @@ use crate::error::Error;
 use crate::shed::Shed;
 
 /// A disk that takes longer than this over one job has stopped working.
-pub(super) const DISK_PATIENCE: Duration = Duration::from_secs(10);
+pub(crate) const DISK_PATIENCE: Duration = Duration::from_secs(10);
 /// A supply waits longer for one write. A busy disk can take 15 s over a sync, and a chain that is refused loses its vote.
 pub(super) const SUPPLY_PATIENCE: Duration = Duration::from_secs(18);
 
@@ -31,7 +31,7 @@ impl Node {
     }
 
     /// Waits for a permit of this kind, and then for a read. Together they have [`DISK_PATIENCE`].
-    pub(super) async fn read_disk<T: Send + 'static>(
+    pub(crate) async fn read_disk<T: Send + 'static>(
         &self,
         kind: &Arc<Semaphore>,
         read: impl FnOnce(&Store) -> T + Send + 'static,

@@ -6,7 +6,7 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use swell_guard::GuardRefusal;
 use swell_protocol::{AheadError, Hindrance, PublishError, Reason};
-use swell_store::GuardError;
+use swell_store::{CursorError, GuardError};
 
 use super::model::Problem;
 use crate::error::Error;
@@ -27,6 +27,10 @@ impl Failure {
 
     pub fn bad_request(message: impl ToString) -> Self {
         Self::new(StatusCode::BAD_REQUEST, "bad_request", message)
+    }
+
+    pub fn problem(self) -> Problem {
+        self.1
     }
 
     pub fn busy() -> Self {
@@ -137,10 +141,14 @@ impl From<Error> for Failure {
             Error::Refused(PublishError::Backlogged { .. }) => {
                 (StatusCode::TOO_MANY_REQUESTS, "backlogged")
             }
+            Error::Cursor(CursorError::Unknown) => (StatusCode::CONFLICT, "cursor_unknown"),
+            Error::Cursor(CursorError::Expired { .. }) => (StatusCode::GONE, "cursor_expired"),
             Error::Busy => (StatusCode::TOO_MANY_REQUESTS, "busy"),
             Error::Unresponsive => (StatusCode::SERVICE_UNAVAILABLE, "unresponsive"),
             Error::DiskStalled => return Self::unavailable("unreadable", Reason::DiskSlow),
-            Error::Unreadable => (StatusCode::SERVICE_UNAVAILABLE, "unreadable"),
+            Error::Unreadable | Error::FeedUnavailable(_) => {
+                (StatusCode::SERVICE_UNAVAILABLE, "unreadable")
+            }
             Error::Stopped => (StatusCode::SERVICE_UNAVAILABLE, "stopped"),
         };
         Self::new(status, word, error)

@@ -14,6 +14,7 @@ mod doors;
 mod drain;
 mod events;
 mod failure;
+mod feed;
 mod lobby;
 mod members;
 mod memory;
@@ -49,6 +50,7 @@ use access::{Access, Tokens};
 use connections::{Connection, MAX_API_POOL, MAX_MONITOR_POOL};
 use doors::{Door, SocketName};
 use failure::Failure;
+pub use feed::FeedLine;
 use lobby::Lobby;
 use memory::Budget;
 use scrapes::Scrapes;
@@ -85,6 +87,7 @@ struct Quota {
     downloads: Arc<Budget>,
     event_streams: Arc<Semaphore>,
     stream_readers: Arc<Semaphore>,
+    feed_readers: Arc<Semaphore>,
 }
 
 impl Shared {
@@ -116,6 +119,7 @@ impl FromRef<Shared> for Node {
         members::check_validator,
         members::set_followers,
         routes::supply,
+        feed::feed,
         routes::block,
         routes::header,
         certificates::certificate,
@@ -259,6 +263,7 @@ impl Server {
             downloads: Budget::new(&node, Shed::DownloadMemory),
             event_streams: Arc::new(Semaphore::new(MAX_EVENT_STREAMS)),
             stream_readers: Arc::new(Semaphore::new(streams::MAX_READERS)),
+            feed_readers: Arc::new(Semaphore::new(feed::MAX_READERS)),
         };
         let shared = Shared {
             uploads: Budget::new(&node, Shed::UploadMemory),
@@ -291,7 +296,7 @@ fn router(tokens: Tokens) -> Router<Shared> {
         .route("/v1/slots/{slot}/stream", post(streams::write_stream).get(streams::read_stream))
         .route("/v1/slots/{slot}/ahead", post(routes::ahead))
         .route("/v1/slots/{slot}/proposer", post(routes::set_proposer))
-        .route("/v1/blocks", post(routes::supply))
+        .route("/v1/blocks", post(routes::supply).get(feed::feed))
         .route("/v1/known", post(routes::known))
         .route("/v1/epochs", post(routes::set_validators))
         .route("/v1/validators/check", post(members::check_validator))

@@ -32,7 +32,7 @@ use crate::status::Cause;
 pub const MAX_READERS: usize = 256;
 
 /// How often a reader looks whether there is memory for its slice.
-const MEMORY_POLL: Duration = Duration::from_millis(250);
+pub const MEMORY_POLL: Duration = Duration::from_millis(250);
 
 /// Longer than any slot of 6 s is live.
 const DEFAULT_TIMEOUT_MS: u64 = 60_000;

@@ -132,15 +132,18 @@ impl Client {
 
     /// Gets an answer that is read as it comes.
     pub fn open(&self, path: &str) -> Result<impl Read + use<>> {
+        self.try_open(path)?.map_err(refusal)
+    }
+
+    /// Like [`open`](Self::open), for a caller that acts on the node's problem.
+    pub fn try_open(&self, path: &str) -> Result<Result<impl Read + use<>, Problem>> {
         let request = self.agent.get(self.api.url(path)).config().timeout_global(None);
         let request = request.timeout_recv_response(Some(GRACE)).build();
         match request.header("Authorization", &self.authorization).call() {
             Ok(response) if response.status() == StatusCode::OK => {
-                Ok(response.into_body().into_reader())
+                Ok(Ok(response.into_body().into_reader()))
             }
-            failed => {
-                Err(refusal(self.read(failed, StatusCode::OK)?.expect_err("it is no success")))
-            }
+            failed => Ok(Err(self.read(failed, StatusCode::OK)?.expect_err("it is no success"))),
         }
     }
 

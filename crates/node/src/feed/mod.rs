@@ -1,0 +1,169 @@
+//! The feed of blocks: every block that this node has, once, in an order that outlasts a crash.
+//!
+//! The network thread only passes [`Hint`]s to a thread of the feed's own, so no block waits for the feed. There the
+//! [`writer`] asks the store which blocks are synced, [`order`] decides when each enters the log, and the log is
+//! synced if anybody reads it. A [`FeedReader`] follows the synced entries, and rebuilds each block from the disk.
+//!
+//! Each block comes exactly once after a cursor, because:
+//!
+//! - a block enters the log only when custody has synced it, so a crash cannot leave an entry with no block;
+//! - each start enters all that custody has and the log lacks, so a crash cannot leave a block with no entry;
+//! - a reader gets only synced entries, so a crash cannot take back a cursor.
+
+mod item;
+mod order;
+mod reader;
+mod writer;
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, SyncSender};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Instant;
+
+use rayon::ThreadPool;
+use swell_codec::Root;
+use swell_protocol::custody::DiskNews;
+use swell_protocol::{Header, Save, Slot, Swarm};
+use swell_store::{FeedLog, Store};
+use tokio::sync::watch;
+
+#[cfg(feature = "http")]
+pub(crate) use self::item::text as cursor_text;
+pub use self::item::{FeedBlock, FeedGap, FeedItem, FeedOutage, GapReason};
+pub use self::reader::{FeedReader, FeedRequest};
+use self::writer::Writer;
+
+/// Hints that wait while the feed's thread waits for the disk. Beyond these, it looks through all of custody instead.
+const MAX_HINTS: usize = 2048;
+
+/// Something for the feed's thread to look at.
+enum Hint {
+    /// The node has accepted this header.
+    Header(Header),
+    /// A claim with this header has been synced.
+    Claim(Header),
+    /// Chunks of this root have been synced.
+    Chunks(Root),
+    Chain(Chain),
+    /// A reader has come.
+    Reader,
+}
+
+/// Where the node stands in the chain.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Chain {
+    /// The first slot that peers still keep.
+    oldest: Slot,
+    first_live: Slot,
+    last_live: Slot,
+    /// True while the node may lack headers that its peers have, or is fetching the blocks that it has missed.
+    is_catching_up: bool,
+}
+
+/// What the feed's thread shows to readers.
+#[derive(Default)]
+struct Shown {
+    /// Absent until the disk has been read.
+    log: Option<FeedLog>,
+    /// The count of the log's entries that are synced. Absent until the log itself is.
+    synced: Option<u64>,
+    /// Why the last use of the disk has failed.
+    fault: Option<String>,
+    chain: Chain,
+    /// When the oldest header came whose block is neither in the log nor reported as a gap.
+    unsettled_since: Option<Instant>,
+    /// All hints from before this time have had their effect.
+    as_of: Option<Instant>,
+}
+
+/// The network thread's end. The feed stops when it is dropped.
+pub struct Feeder {
+    hints: Arc<SyncSender<Hint>>,
+    /// True if the hints do not tell all that custody has.
+    must_scan: Arc<AtomicBool>,
+    /// The hints to give when each save under way has been synced.
+    saves: HashMap<u64, Vec<Hint>>,
+    chain: Chain,
+    feed: Feed,
+}
+
+/// The handle's end.
+#[derive(Clone)]
+pub struct Feed {
+    shown: watch::Receiver<Shown>,
+    hints: Weak<SyncSender<Hint>>,
+    /// Each reader holds a clone.
+    readers: Weak<()>,
+    /// Rebuilds blocks from the disk. It is made for the first reader, and yields to the pool that live blocks use.
+    coding: Arc<OnceLock<Option<ThreadPool>>>,
+}
+
+impl Feeder {
+    pub fn start(store: Arc<Store>) -> io::Result<Self> {
+        let (hints, inbox) = mpsc::sync_channel(MAX_HINTS);
+        let (hints, must_scan) = (Arc::new(hints), Arc::new(AtomicBool::new(true)));
+        let ((show, shown), readers) = (watch::channel(Shown::default()), Arc::new(()));
+        let feed = Feed {
+            shown,
+            hints: Arc::downgrade(&hints),
+            readers: Arc::downgrade(&readers),
+            coding: Arc::default(),
+        };
+        let writer = Writer::new(store, show, readers, must_scan.clone());
+        std::thread::Builder::new().name("swell-feed".into()).spawn(move || writer.run(&inbox))?;
+        let chain = Chain { is_catching_up: true, ..Chain::default() };
+        Ok(Self { hints, must_scan, saves: HashMap::new(), chain, feed })
+    }
+
+    pub fn feed(&self) -> Feed {
+        self.feed.clone()
+    }
+
+    /// Must be called about once a second.
+    pub fn tick(&mut self, swarm: &Swarm) {
+        let is_catching_up = swarm.doubt(swarm.now()).is_some() || swarm.is_refilling();
+        self.chain = Chain::of(swarm, is_catching_up);
+        self.hint(Hint::Chain(self.chain));
+    }
+
+    pub fn on_header(&mut self, swarm: &Swarm, header: Header) {
+        if header.slot > self.chain.last_live || self.chain.is_catching_up {
+            self.tick(swarm);
+        }
+        self.hint(Hint::Header(header));
+    }
+
+    pub fn on_save(&mut self, save: &Save) {
+        let claims = save.claims.iter().filter_map(|claim| claim.header().copied());
+        let chunks = (!save.chunks.indexes().is_empty()).then(|| save.commitment.root());
+        self.saves
+            .insert(save.id, claims.map(Hint::Claim).chain(chunks.map(Hint::Chunks)).collect());
+    }
+
+    pub fn on_disk(&mut self, news: &DiskNews) {
+        match news {
+            DiskNews::Saved(id, outcome) => {
+                let hints = self.saves.remove(id).filter(|_| outcome.is_ok());
+                hints.into_iter().flatten().for_each(|hint| self.hint(hint));
+            }
+            DiskNews::Restored(entry) => self.hint(Hint::Chunks(entry.commitment.root())),
+            _ => {}
+        }
+    }
+
+    fn hint(&self, hint: Hint) {
+        if self.hints.try_send(hint).is_err() {
+            self.must_scan.store(true, Ordering::Relaxed);
+        }
+    }
+}
+
+impl Chain {
+    fn of(swarm: &Swarm, is_catching_up: bool) -> Self {
+        let (first_live, last_live) = swarm.calendar().live(swarm.slot()).into_inner();
+        let oldest = swarm.calendar().oldest_for_clients(swarm.slot());
+        Self { oldest, first_live, last_live, is_catching_up }
+    }
+}

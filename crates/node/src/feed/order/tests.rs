@@ -1,0 +1,138 @@
+use swell_protocol::PublicKey;
+
+use super::*;
+
+struct Rig {
+    order: Order,
+    log: FeedLog,
+    now: Instant,
+}
+
+fn block(slot: Slot, proposer: u8, root: u8) -> BlockId {
+    BlockId { slot, proposer: PublicKey([proposer; 32]), root: Root::from_bytes([root; 32]) }
+}
+
+fn chain(slot: Slot, is_catching_up: bool) -> Chain {
+    let (oldest, first_live) = (slot.saturating_sub(100), slot.saturating_sub(4));
+    Chain { oldest, first_live, last_live: slot + 4, is_catching_up }
+}
+
+impl Rig {
+    fn in_slot(slot: Slot) -> Self {
+        let (now, log) = (Instant::now(), FeedLog::new(1));
+        let mut rig = Self { order: Order::new(now, &log), log, now };
+        rig.order.on_chain(now, chain(slot, false));
+        rig
+    }
+
+    fn restart(&mut self, slot: Slot) {
+        self.log.watched = self.order.watched();
+        self.order = Order::new(self.now, &self.log);
+        self.order.on_chain(self.now, chain(slot, true));
+    }
+
+    fn ready(&mut self, slots: impl IntoIterator<Item = Slot>) {
+        slots.into_iter().for_each(|slot| self.order.on_ready(self.now, block(slot, 1, 1), 9));
+    }
+
+    /// The entries that have come once so much more time has passed.
+    fn after(&mut self, time: Duration) -> String {
+        self.now += time;
+        let entries = Vec::from_iter(std::iter::from_fn(|| self.order.next(self.now).ok()));
+        entries.iter().for_each(|&entry| self.log.push(entry, 0));
+        let word = |entry| match entry {
+            FeedEntry::Block { block, is_late: false, .. } => block.slot.to_string(),
+            FeedEntry::Block { block, .. } => format!("late:{}", block.slot),
+            FeedEntry::Gap(block) => format!("gap:{}", block.slot),
+            FeedEntry::Outage { first, last } => format!("outage:{first}-{last}"),
+        };
+        Vec::from_iter(entries.into_iter().map(word)).join(" ")
+    }
+}
+
+const AT_ONCE: Duration = Duration::ZERO;
+
+#[test]
+fn a_block_waits_for_lower_headers_and_for_nothing_else() {
+    let mut rig = Rig::in_slot(10);
+    rig.ready([7]);
+    rig.order.on_header(rig.now, block(9, 1, 1));
+    rig.ready([11, 10]);
+    assert_eq!(rig.after(HOLD / 2), "7");
+    rig.ready([9]);
+    assert_eq!(rig.after(AT_ONCE), "9 10 11");
+    assert_eq!(rig.order.unsettled_since(), None);
+}
+
+#[test]
+fn a_block_that_is_passed_over_is_a_gap_and_then_late() {
+    let mut rig = Rig::in_slot(10);
+    rig.order.on_header(rig.now, block(9, 1, 1));
+    rig.ready([10]);
+    assert_eq!(rig.order.next(rig.now), Err(Some(rig.now + HOLD)));
+    assert_eq!(rig.after(HOLD), "gap:9 10");
+    rig.order.on_header(rig.now, block(9, 1, 1));
+    rig.order.on_header(rig.now, block(11, 1, 1));
+    assert_eq!(rig.after(PATIENCE), "gap:11");
+    rig.ready([11, 9, 8, 10]);
+    assert_eq!(rig.after(AT_ONCE), "late:8 late:9 late:11");
+}
+
+#[test]
+fn a_rival_root_is_late_and_another_proposer_is_not() {
+    let mut rig = Rig::in_slot(10);
+    for (block, word) in [(block(9, 2, 2), "9"), (block(9, 1, 2), "9"), (block(9, 2, 1), "late:9")]
+    {
+        rig.order.on_ready(rig.now, block, 9);
+        assert_eq!(rig.after(AT_ONCE), word);
+    }
+}
+
+#[test]
+fn a_restart_gives_what_was_missed_in_order_and_nothing_twice() {
+    let mut rig = Rig::in_slot(10);
+    rig.ready(5..=10);
+    rig.after(AT_ONCE);
+    rig.log.drop_oldest(2);
+    rig.restart(30);
+    rig.ready((5..=11).chain([30]));
+    for slot in [14, 13, 12] {
+        assert_eq!(rig.after(PATIENCE / 2), "");
+        rig.ready([slot]);
+    }
+    rig.order.on_chain(rig.now, chain(30, false));
+    assert_eq!(rig.after(AT_ONCE), "11 12 13 14 30");
+}
+
+#[test]
+fn catching_up_that_stands_still_holds_nothing_back() {
+    let mut rig = Rig::in_slot(10);
+    rig.restart(30);
+    rig.ready([20, 30]);
+    assert_eq!(rig.after(PATIENCE), "20 30");
+    rig.ready([21, 31]);
+    assert_eq!(rig.after(AT_ONCE), "late:21 31");
+}
+
+#[test]
+fn slots_that_expired_while_the_node_was_away_are_an_outage_and_a_leap_of_the_chain_is_none() {
+    let mut rig = Rig::in_slot(10);
+    rig.order.on_chain(rig.now, chain(1000, false));
+    assert_eq!(rig.after(AT_ONCE), "");
+    rig.restart(2000);
+    rig.ready([1950]);
+    rig.order.on_chain(rig.now, chain(2000, false));
+    assert_eq!(rig.after(AT_ONCE), "outage:996-1899 1950");
+}
+
+#[test]
+fn a_block_of_a_false_slot_waits_and_a_log_of_false_slots_is_given_up() {
+    let mut rig = Rig::in_slot(10);
+    rig.ready([5000, 10]);
+    assert_eq!(rig.after(PATIENCE), "10");
+    assert!(!rig.order.is_contradicted_by(10));
+    rig.order.on_chain(rig.now, chain(5000, false));
+    rig.after(AT_ONCE);
+    rig.order.on_chain(rig.now, chain(11, false));
+    assert!(rig.order.is_contradicted_by(11));
+}

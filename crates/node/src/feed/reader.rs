@@ -1,0 +1,246 @@
+//! One client's reading of the feed. It gets a few blocks ahead, so that the disk and the coding pool work meanwhile.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::StreamExt;
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesOrdered;
+use swell_codec::{Root, Verdict};
+use swell_protocol::{BlockId, BlockQuery, Slot};
+use swell_store::{Cursor, CursorError, FeedEntry, Store};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::order::HOLD;
+use super::{FeedBlock, FeedGap, FeedItem, FeedOutage, GapReason, Hint, Shown};
+use crate::driver::crew::pool;
+use crate::error::Error;
+use crate::handle::{DISK_PATIENCE, MAX_FEEDING, Node, Outcome, RETRY_PAUSE};
+
+/// A reader gets this many blocks at once, so that no thread waits for it.
+const AHEAD_BLOCKS: usize = 4 * MAX_FEEDING;
+/// Beyond two blocks, it gets no more than this at once.
+const AHEAD_BYTES: u64 = 8 << 20;
+
+/// A reader that does not follow waits this long for the blocks that were on their way when it began.
+const SETTLING: Duration = HOLD.saturating_add(Duration::from_millis(500));
+
+/// Which part of the feed to read. The default is all that the node has now.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct FeedRequest {
+    /// Leaves out the blocks of earlier slots.
+    pub from_slot: Slot,
+    /// Goes on after the item with this cursor. Only this gives each block once: a late block may have any slot.
+    pub after: Option<Cursor>,
+    /// Waits for new blocks, and never ends.
+    pub follow: bool,
+}
+
+/// The feed of blocks, from [`Node::blocks`]. The node never waits for its reader.
+pub struct FeedReader {
+    node: Node,
+    shown: watch::Receiver<Shown>,
+    from_slot: Slot,
+    oldest_slot: Slot,
+    /// The count of the entries at which to end.
+    end: u64,
+    /// The place before the next item.
+    cursor: Cursor,
+    /// The place after the last entry that has been looked at.
+    looked: Cursor,
+    /// Each gives the length of its entry's block too.
+    ahead: FuturesOrdered<BoxFuture<'static, (Result<FeedItem, Error>, u64)>>,
+    ahead_bytes: u64,
+    _presence: Arc<()>,
+}
+
+impl Node {
+    /// Every block that this node has, in slot order as far as they have come in time. With a cursor in the request,
+    /// each comes exactly once, however often the reader or the node has crashed.
+    ///
+    /// A cursor of another node or disk, or one that is too old, gives [`Error::Cursor`].
+    pub async fn blocks(&self, request: FeedRequest) -> Result<FeedReader, Error> {
+        let (feed, began) = (&self.0.feed, Instant::now());
+        let _presence = feed.readers.upgrade().ok_or(Error::Stopped)?;
+        // A thread whose queue is full needs no waking.
+        feed.hints.upgrade().ok_or(Error::Stopped)?.try_send(Hint::Reader).ok();
+        let mut shown = feed.shown.clone();
+        let has_looked = shown.wait_for(|it| it.as_of >= Some(began) || it.fault.is_some());
+        let has_looked = timeout(DISK_PATIENCE, async { has_looked.await.is_ok() });
+        if !has_looked.await.or(Err(Error::DiskStalled))? {
+            return Err(Error::Stopped);
+        }
+        // A bad cursor is refused at once.
+        if let (Some(log), Some(cursor)) = (&shown.borrow().log, request.after) {
+            log.after(cursor).map(drop)?;
+        }
+        if !request.follow {
+            let is_settled = |it: &Shown| it.unsettled_since.is_none_or(|since| since > began);
+            _ = timeout(SETTLING, async { shown.wait_for(is_settled).await.is_ok() }).await;
+        }
+        let (cursor, oldest_slot, synced) = shown.borrow().opening(request)?;
+        Ok(FeedReader {
+            node: self.clone(),
+            shown,
+            from_slot: request.from_slot,
+            oldest_slot,
+            end: if request.follow { u64::MAX } else { synced },
+            cursor,
+            looked: cursor,
+            ahead: FuturesOrdered::new(),
+            ahead_bytes: 0,
+            _presence,
+        })
+    }
+
+    /// The item for an entry. A block that the disk has lost is waited for, since custody fetches it again.
+    async fn item_of(
+        self,
+        entry: FeedEntry,
+        cursor: Cursor,
+        is_newest: bool,
+    ) -> Result<FeedItem, Error> {
+        let gap = |BlockId { slot, proposer, root }, reason| {
+            Ok(FeedItem::Gap(FeedGap { slot, proposer, root, reason, cursor }))
+        };
+        let (block, late) = match entry {
+            FeedEntry::Block { block, is_late, .. } => (block, is_late),
+            FeedEntry::Gap(block) => return gap(block, GapReason::Missing),
+            FeedEntry::Outage { first: first_slot, last: last_slot } => {
+                return Ok(FeedItem::Outage(FeedOutage { first_slot, last_slot, cursor }));
+            }
+        };
+        let BlockId { slot, proposer, root } = block;
+        let (is_trusted, evidence_patience) = (false, Some(Duration::ZERO));
+        let get = BlockQuery { is_trusted, evidence_patience, ..BlockQuery::new(root, Some(slot)) };
+        // A get finds the newest block in memory. But gets of others go one at a time, and 10 ms apart.
+        let mut read = if is_newest { None } else { self.rebuild(root).await };
+        loop {
+            let outcome = match read.take() {
+                Some(outcome) => Ok(outcome),
+                None => self.look_for(get, HOLD).await,
+            };
+            match outcome {
+                Ok(Outcome::Available(bytes)) => {
+                    let block_bytes = bytes.len() as u64;
+                    let block =
+                        FeedBlock { slot, proposer, root, block_bytes, late, cursor, bytes };
+                    return Ok(FeedItem::Block(block));
+                }
+                Ok(Outcome::Invalid(_)) => return gap(block, GapReason::Invalid),
+                Ok(Outcome::Expired) => return gap(block, GapReason::Expired),
+                Err(error @ Error::LeftSet) => return Err(error),
+                Err(error) if !error.is_transient() => return Err(error),
+                _ => sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+
+    /// The verdict on a root, if the disk gives enough of its chunks.
+    async fn rebuild(&self, root: Root) -> Option<Outcome> {
+        let coding = self.0.feed.coding.clone();
+        let rebuild = move |store: &Store| {
+            let coding = coding.get_or_init(|| pool("feed", MAX_FEEDING, 10).ok()).as_ref()?;
+            let commitment = store.commitment(root)?;
+            let wanted =
+                store.indexes(root).iter().take(commitment.layout().k() as usize).collect();
+            coding
+                .install(|| swell_codec::rebuild(&commitment, store.load(root, &wanted).ok()?).ok())
+        };
+        Some(match self.read_disk(&self.0.jobs.feeding, rebuild).await.ok()?? {
+            Verdict::Available(block) => Outcome::Available(block.block()),
+            Verdict::Invalid(_) => Outcome::Invalid(None),
+        })
+    }
+}
+
+impl Shown {
+    /// Where a reader begins, the oldest slot, and the count of the synced entries.
+    fn opening(&self, request: FeedRequest) -> Result<(Cursor, Slot, u64), Error> {
+        let log = self.log.as_ref().zip(self.synced);
+        let Some((log, synced)) = log.filter(|(log, synced)| log.start().count() <= *synced) else {
+            let cause = self.fault.as_deref().unwrap_or("it is not synced yet");
+            return Err(Error::FeedUnavailable(io::Error::other(cause)));
+        };
+        let mut cursor = request.after.unwrap_or(log.start());
+        let entries = log.after(cursor)?.take_while(|it| it.1.count() <= synced);
+        cursor = entries
+            .take_while(|it| it.0.slot() < request.from_slot)
+            .last()
+            .map_or(cursor, |it| it.1);
+        let blocks = log.entries().filter(|entry| matches!(entry, FeedEntry::Block { .. }));
+        let lowest = blocks.map(|entry| entry.slot()).fold(self.chain.oldest, Slot::min);
+        Ok((cursor, lowest.max(log.floor()), synced))
+    }
+}
+
+impl FeedReader {
+    /// The oldest slot that the feed had when this reader began. It says nothing of earlier ones.
+    pub fn oldest_slot(&self) -> Slot {
+        self.oldest_slot
+    }
+
+    /// The place before the next item, for [`FeedRequest::after`].
+    pub fn cursor(&self) -> Cursor {
+        self.cursor
+    }
+
+    /// The next item. There is none once a reader that does not follow has had all. Cancelling it loses nothing.
+    ///
+    /// A reader that has fallen behind by the retention gets [`Error::Cursor`].
+    pub async fn next(&mut self) -> Result<Option<FeedItem>, Error> {
+        loop {
+            // What is under way comes before the error.
+            let has_room = self.look_ahead().or_else(|error| match self.ahead.is_empty() {
+                true => Err(error),
+                false => Ok(false),
+            })?;
+            if self.ahead.is_empty() {
+                self.cursor = self.looked;
+                if self.looked.count() >= self.end {
+                    return Ok(None);
+                }
+            }
+            let (item, bytes) = tokio::select! {
+                biased;
+                Some(done) = self.ahead.next() => done,
+                Ok(()) = self.shown.changed(), if has_room => continue,
+                else => return Err(Error::Stopped),
+            };
+            self.ahead_bytes -= bytes;
+            match &item {
+                Ok(item) => self.cursor = item.cursor(),
+                // Another call must begin with the same entry.
+                Err(_) => {
+                    (self.looked, self.ahead, self.ahead_bytes) =
+                        (self.cursor, FuturesOrdered::new(), 0)
+                }
+            }
+            return item.map(Some);
+        }
+    }
+
+    /// Begins to get the next synced entries, and says whether there is room for more.
+    fn look_ahead(&mut self) -> Result<bool, CursorError> {
+        let shown = self.shown.borrow_and_update();
+        let end = self.end.min(shown.synced.unwrap_or(0));
+        let entries = shown.log.as_ref().ok_or(CursorError::Unknown)?.after(self.looked)?;
+        for (entry, cursor) in entries.take_while(|it| it.1.count() <= end) {
+            let bytes = if let FeedEntry::Block { bytes, .. } = entry { bytes } else { 0 };
+            let count = self.ahead.len();
+            if count >= AHEAD_BLOCKS || (count >= 2 && self.ahead_bytes + bytes > AHEAD_BYTES) {
+                return Ok(false);
+            }
+            if entry.slot() >= self.from_slot {
+                let is_newest = count == 0 && Some(cursor.count()) == shown.synced;
+                let item = self.node.clone().item_of(entry, cursor, is_newest);
+                self.ahead.push_back(Box::pin(async move { (item.await, bytes) }));
+                self.ahead_bytes += bytes;
+            }
+            self.looked = cursor;
+        }
+        Ok(true)
+    }
+}
