@@ -57,6 +57,7 @@ class Model(World):
             node.old_blocks = len({*self.attempts, *self.supplied})
         node.run, node.verdicts, node.is_old = record["run"], {}, record.get("is_old", False)
         node.announced, node.unreported, node.reported = {}, {}, set()
+        node.headed = {}
         node.refilled_at = node.leased_at = record["t"]
         for stop in node.stops:
             stop[1] = min(stop[1], record["t"])
@@ -365,6 +366,9 @@ class Model(World):
 
     def follow_events(self, record, node, block):
         slot = record.get("slot")
+        # A header that was read from the disk is not announced again.
+        if record["type"] in ("announced", "available"):
+            node.headed.setdefault(block, record["t"])
         if record["type"] == "announced":
             node.announced.setdefault(block, {})[slot] = record["t"]
             if record["node"] in set_of(self.sets, slot)["members"]:
@@ -522,7 +526,7 @@ class Model(World):
         first, last = node.verdicts.get(block, (float("inf"), 0))
         slots = [slot for slot, _ in self.attempts[block]]
         # A supply elsewhere does not prolong a copy that came earlier, or that came with a header.
-        came_with_header = min(node.announced.get(block, {}).values(), default=first + 1) <= first
+        came_with_header = node.headed.get(block, first + 1) <= first
         is_elsewhere = came_with_header and (record["node"], block) not in self.suppliers
         if self.supplied.get(block, first) < first and not is_elsewhere:
             slots.append(self.height_at(self.supplied[block]) * self.rounds)

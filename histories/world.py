@@ -93,6 +93,7 @@ class Node:
     leased_at: float = -1  # when it last started, or may have saved a block under a stand-in
     is_promoted: bool = False
     announced: dict = field(default_factory=dict)  # block: {slot: when}, in this process
+    headed: dict = field(default_factory=dict)  # block: when this process first named its slot
     unreported: dict = field(default_factory=dict)  # (block, slot): when a get returned it, or None
     reported: set = field(default_factory=set)  # (block, slot) of each `available` event
     asked: dict = field(default_factory=dict)  # block: when it was first asked for it, or given it
