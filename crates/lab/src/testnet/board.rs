@@ -3,7 +3,7 @@
 //! The harness writes the run's clock and every validator's [`Condition`]; each validator adds to
 //! its own [`Count`]s. So a fault takes effect at the very next packet, and the harness reads exact
 //! byte counts at the edges of a window, without a message, even from a process that is frozen or
-//! dead. Every word but those of a [`Reading`] stands alone, so relaxed ordering is enough.
+//! dead. Every word but those of a [`Reading`] or an [`Alarm`] stands alone, so relaxed ordering is enough.
 
 use std::fs::File;
 use std::io;
@@ -18,9 +18,10 @@ use swell_protocol::Purpose;
 
 use crate::plan::{Condition, Direction, DiskFault, Link};
 
-/// A validator's words: its condition, then its counts, then its bytes by purpose. Everyone reads
+/// A validator's words: its condition, its alarm, its counts, then its bytes by purpose. Everyone reads
 /// the first and its owner keeps writing the rest, so they are in different cache lines.
 const ROW_WORDS: usize = 48;
+const FIRST_ALARM: usize = 8;
 const FIRST_COUNT: usize = 16;
 const FIRST_PURPOSE: usize = 32;
 /// The origin of a clock that has not been started.
@@ -54,6 +55,17 @@ pub enum Count {
     /// Its engine's count of bytes sent, less those that passed the uplink or were dropped there, modulo
     /// 2^64. They are compared between turns, since the engine counts a burst before the link does.
     CountedBeyondEgress,
+}
+
+/// The words by which senders on emulated links know whether to wake a validator. Times are [`monotonic`].
+#[derive(Clone, Copy, Debug)]
+pub enum Alarm {
+    /// When it will wake by itself.
+    WakesAt,
+    /// When the first of the datagrams is due that it has yet to read.
+    FirstDue,
+    /// What those take in its socket.
+    UnreadBytes,
 }
 
 #[derive(Clone, Copy)]
@@ -183,6 +195,11 @@ impl Board {
         let word = &self.words()[self.words().len() - (bottleneck + 1) * ROW_WORDS];
         let update = |nanos| Some(charge(Duration::from_nanos(nanos))?.as_nanos() as u64);
         charge(Duration::from_nanos(word.fetch_update(Relaxed, Relaxed, update).ok()?))
+    }
+
+    /// One word of a validator's alarm.
+    pub fn alarm(&self, validator: usize, word: Alarm) -> &AtomicU64 {
+        &self.row(validator)[FIRST_ALARM + word as usize]
     }
 
     /// Adds to one of a validator's counts.

@@ -168,7 +168,9 @@ fn link(setup: &Setup, index: usize, board: &Arc<Board>) -> Result<Box<dyn Socke
     let address = setup.listen(index);
     let bind = || UdpSocket::bind(address).with_context(|| format!("cannot bind {address}"));
     Ok(match setup.links {
-        Links::Emulated => Box::new(Emulated::new(bind()?, setup, index, board.clone())),
+        Links::Emulated => {
+            Box::new(Emulated::new(bind()?, setup, index, board.clone()).with_bell(setup))
+        }
         // A socket stays in the namespace in which it was made, wherever its process is.
         Links::Kernel => Box::new(kernel::within(&File::open(&setup.namespaces[index])?, bind)?),
     })

@@ -14,318 +14,162 @@
 //!
 //! A datagram for another machine has no room for a stamp, and the clock there is not ours. So it
 //! really waits for its departure, leaves unchanged, and its delay counts from when it is read.
+//!
+//! Several threads can use one link, as they can a real socket. Each half has a lock, which is not held while a
+//! thread is in the kernel to send, or works on what it has received.
 
+mod bell;
 mod in_flight;
+mod inbound;
+mod outbound;
 
-use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use bytes::{Buf, BytesMut};
-use rand::SeedableRng;
-use rand_chacha::ChaCha8Rng;
-use swell_node::{Burst, Route, Socket, UdpSocket};
+use bytes::BytesMut;
+use swell_node::{BufferUse, Burst, Received, Route, SOCKET_BUFFER_BYTES, Socket, UdpSocket};
 
-use self::in_flight::{Held, InFlight, Rest};
+use self::bell::Bell;
+use self::inbound::{Delivery, Inbound};
+use self::outbound::{Outbound, Parcel, Tray};
 use super::board::{Board, Count, monotonic};
 use super::setup::Setup;
-use crate::links::{
-    Cap, Downlink, Fate, HEADER_BYTES, MAX_DATAGRAM_BYTES, Packet, Routes, Shaper, jittered,
-};
-use crate::plan::{Bottleneck, Link, Loss};
+use crate::links::{MAX_DATAGRAM_BYTES, MAX_WIRE_BYTES};
+use crate::plan::Link;
 
 /// The departure, in nanoseconds of the machine's monotonic clock.
 const STAMP_BYTES: usize = 8;
 /// A stamped burst must still fit one UDP send.
 const MAX_SEGMENTS: usize = 65_507 / (MAX_DATAGRAM_BYTES + STAMP_BYTES);
-/// As many as the kernel's socket might hand over at once.
-const DELIVERY_BATCH: usize = 128;
-/// Datagrams for another machine that depart this close together wait for each other.
-const RUN_SPAN: Duration = Duration::from_micros(500);
 
-/// A validator's link.
+/// One thread's handle to a validator's link.
 pub struct Emulated {
-    socket: UdpSocket,
+    socket: Box<dyn Socket>,
+    shared: Arc<Shared>,
+    tray: Tray,
+    delivery: Delivery,
+    /// When this thread's last sleep was to end, until it next reads.
+    sleeps_until: Option<Duration>,
+}
+
+struct Shared {
     index: usize,
     first_port: u16,
-    stretch: f64,
     board: Arc<Board>,
-    paths: Vec<Path>,
-    jitter: Duration,
-    uplink: Shaper<Outgoing>,
-    downlink: Downlink<Held>,
-    routes: Routes,
-    /// The rule of each shared bottleneck. Its queue is on the board.
-    bottlenecks: Vec<Cap>,
-    rng: ChaCha8Rng,
-    /// A burst with its stamps, kept for its allocation.
-    stamped: Vec<u8>,
-    /// For other machines, in order of departure. The uplink's queue bounds it.
-    departing: VecDeque<Departing>,
-    in_flight: InFlight,
-    /// Behind the downlink's cap, whose queue bounds it.
-    queued: VecDeque<Held>,
-    last_arrival: Duration,
+    /// For each validator, how long after its departure a datagram needs nothing of that receiver.
+    leads: Vec<Duration>,
+    bell: Option<Bell>,
+    /// When a datagram is due that the bell has told of. The kernel may hand it over only later.
+    expected: Mutex<Duration>,
+    outbound: Mutex<Outbound>,
+    inbound: Mutex<Inbound>,
 }
 
-/// The way between this validator and another.
-struct Path {
-    delay: Duration,
-    stamped: bool,
-}
-
-/// A datagram that waits in the uplink.
-struct Outgoing {
-    peer: usize,
-    route: Route,
-    bytes: Vec<u8>,
-}
-
-impl Packet for Outgoing {
-    fn wire_bytes(&self) -> usize {
-        self.bytes.len() + HEADER_BYTES
-    }
-}
-
-struct Departing {
-    due: Duration,
-    route: Route,
-    bytes: Vec<u8>,
-    segment_bytes: usize,
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 impl Emulated {
     /// Puts validator `index`'s link in front of its socket.
     pub fn new(socket: UdpSocket, setup: &Setup, index: usize, board: Arc<Board>) -> Self {
-        let (plan, stretch) = (&setup.plan, setup.stretch);
-        let path = |peer| Path {
-            delay: plan.delay(peer, index).mul_f64(stretch),
-            stamped: setup.is_local(peer),
+        let plan = &setup.plan;
+        let lead = |peer| match plan.network.bottlenecks.is_empty() {
+            true => plan.delay(index, peer).mul_f64(setup.stretch),
+            false => Duration::ZERO,
         };
-        let network = &plan.network;
-        let link = true_link(&board, index, stretch);
-        let queues = plan.queues(index);
-        let loss = plan.loss(index);
-        let loss = Loss { burst_ms: loss.burst_ms.map(|ms| ms * stretch), ..loss };
-        let uplink = Shaper::new(link.up_bps, queues.up.stretched(stretch));
-        let downlink = Downlink::new(link.down_bps, queues.down.stretched(stretch), loss);
-        let bottleneck = |shared: &Bottleneck| {
-            Cap::new((shared.bps as f64 / stretch) as u64, network.queue.mul_f64(stretch))
-        };
-        let mut rng = ChaCha8Rng::seed_from_u64(plan.seed);
-        rng.set_stream(index as u64);
-        Self {
-            socket,
+        let sender = socket.try_clone().expect("a new process has descriptors to spare");
+        let shared = Shared {
             index,
             first_port: setup.port(0),
-            stretch,
+            leads: (0..plan.validators.len()).map(lead).collect(),
+            bell: None,
+            expected: Duration::MAX.into(),
+            outbound: Outbound::new(setup, index, board.clone()).into(),
+            inbound: Inbound::new(socket, setup, index, board.clone()).into(),
             board,
-            paths: (0..plan.validators.len()).map(path).collect(),
-            jitter: network.jitter.mul_f64(stretch),
-            uplink,
-            downlink,
-            routes: Routes::new(plan),
-            bottlenecks: network.bottlenecks.iter().map(bottleneck).collect(),
-            rng,
-            stamped: Vec::new(),
-            departing: VecDeque::new(),
-            in_flight: InFlight::default(),
-            queued: VecDeque::new(),
-            last_arrival: Duration::ZERO,
-        }
+        };
+        Self::handle(sender, Arc::new(shared))
     }
 
-    fn send_at(&mut self, now: Duration, burst: Burst<'_>) -> io::Result<()> {
-        let route = burst.route;
-        let peer = validator_at(route.remote, self.first_port, &self.paths)
-            .ok_or(io::ErrorKind::HostUnreachable)?;
-        self.uplink.set_rate(true_link(&self.board, self.index, self.stretch).up_bps);
-        let datagrams = burst.bytes.chunks(burst.segment_bytes);
-        let datagrams = datagrams.filter(|datagram| datagram.len() <= MAX_DATAGRAM_BYTES);
-        match &mut self.uplink {
-            Shaper::Fifo(cap) => {
-                let mut offer = |datagram: &[u8]| cap.offer(now, datagram.len() + HEADER_BYTES);
-                let departures: Vec<_> = datagrams.map(|bytes| (offer(bytes), bytes)).collect();
-                self.depart(peer, route, burst.segment_bytes, &departures);
-            }
-            Shaper::Fair(queues) => {
-                let mut settled = Vec::new();
-                for datagram in datagrams {
-                    let outgoing = Outgoing { peer, route, bytes: datagram.to_vec() };
-                    queues.offer(now, peer, outgoing, |sent, fate| settled.push((sent, fate)));
-                }
-                queues.advance(now, |sent, fate| settled.push((sent, fate)));
-                self.depart_each(settled);
-            }
-        }
+    /// Gives a new link a [`Bell`]. Its user must then call [`Socket::sleep_until`] before each sleep on its descriptor,
+    /// and all links of the network must have one.
+    pub fn with_bell(mut self, setup: &Setup) -> Self {
+        let shared = Arc::get_mut(&mut self.shared).expect("a new link has one handle");
+        shared.bell = Bell::of(setup, shared.index, shared.board.clone());
+        self
+    }
+
+    fn handle(socket: Box<dyn Socket>, shared: Arc<Shared>) -> Self {
+        let (tray, delivery) = Default::default();
+        Self { socket, shared, tray, delivery, sleeps_until: None }
+    }
+
+    fn send_at(&mut self, clock: impl Fn() -> Duration, burst: Burst<'_>) -> io::Result<()> {
+        let peer =
+            validator_at(burst.route.remote, self.shared.first_port, self.shared.leads.len())
+                .ok_or(io::ErrorKind::HostUnreachable)?;
+        self.use_uplink(|outbound, tray| outbound.send(clock(), peer, burst, tray));
         Ok(())
     }
 
-    /// Sends datagrams of one burst, each with the time at which it leaves the uplink, if it does.
-    fn depart(
-        &mut self,
-        peer: usize,
-        route: Route,
-        segment_bytes: usize,
-        departures: &[(Option<Duration>, &[u8])],
-    ) {
-        self.stamped.clear();
-        let (mut run_began, mut sent, mut egress_bytes) = (None, 0, 0);
-        for &(due, datagram) in departures {
-            let Some(due) = due else {
-                self.board.add(self.index, Count::UplinkDrops, 1);
-                self.board.add(self.index, Count::UplinkDropBytes, datagram.len() + HEADER_BYTES);
-                continue;
-            };
-            sent += 1;
-            egress_bytes += datagram.len() + HEADER_BYTES;
-            if self.paths[peer].stamped {
-                self.stamped.extend((due.as_nanos() as u64).to_le_bytes());
-                self.stamped.extend_from_slice(datagram);
-            } else if let Some(run) = self.departing.back_mut()
-                && run_began.is_some_and(|began| due - began <= RUN_SPAN)
-            {
-                run.due = due;
-                run.bytes.extend_from_slice(datagram);
-            } else {
-                run_began = Some(due);
-                let bytes = datagram.to_vec();
-                self.departing.push_back(Departing { due, route, bytes, segment_bytes });
-            }
-        }
-        self.board.add(self.index, Count::Sent, sent);
-        self.board.add(self.index, Count::EgressBytes, egress_bytes);
-        if !self.stamped.is_empty() {
-            let segment_bytes = segment_bytes + STAMP_BYTES;
-            let burst = Burst { route, bytes: &self.stamped, segment_bytes };
-            transmit(&mut self.socket, burst, &self.board, self.index);
-        }
+    fn flush_at(&mut self, clock: impl Fn() -> Duration) {
+        self.use_uplink(|outbound, tray| outbound.advance(clock(), tray));
     }
 
-    /// Sends datagrams that have waited in the uplink, and no longer form bursts.
-    fn depart_each(&mut self, settled: Vec<(Outgoing, Fate)>) {
-        for (Outgoing { peer, route, bytes }, fate) in settled {
-            let due = if let Fate::Delivered(due) = fate { Some(due) } else { None };
-            self.depart(peer, route, bytes.len(), &[(due, &bytes)]);
-        }
-    }
-
-    fn flush_at(&mut self, now: Duration) {
-        let mut settled = Vec::new();
-        self.uplink.advance(now, |sent, fate| settled.push((sent, fate)));
-        self.depart_each(settled);
-        while let Some(run) = self.departing.pop_front_if(|run| run.due <= now) {
-            let Departing { route, segment_bytes, .. } = run;
-            let burst = Burst { route, bytes: &run.bytes, segment_bytes };
-            transmit(&mut self.socket, burst, &self.board, self.index);
-        }
-    }
-
-    /// Takes a batch from the kernel and puts it in flight. Says whether the kernel has more.
-    fn read(&mut self, clock: impl Fn() -> Duration) -> bool {
-        self.socket.receive_bursts(|burst| {
-            let route = burst.route;
-            let Some(sender) = validator_at(route.remote, self.first_port, &self.paths) else {
-                return;
-            };
-            let path = &self.paths[sender];
-            let leg = self.routes.leg(sender, self.index, None);
-            let delay = if leg.is_delayed { path.delay } else { Duration::ZERO };
-            let segment_bytes = burst.segment_bytes;
-            if self.in_flight.is_full() {
-                let datagrams = burst.bytes.len().div_ceil(segment_bytes);
-                return self.board.add(self.index, Count::HostDrops, datagrams);
-            }
-            let mut unread = BytesMut::from(burst.bytes);
-            while !unread.is_empty() {
-                let mut bytes = unread.split_to(segment_bytes.min(unread.len()));
-                let stamp = path.stamped.then(|| bytes.try_get_u64_le().ok()).flatten();
-                let departure = stamp.map_or_else(&clock, Duration::from_nanos);
-                let due = departure + jittered(delay, self.jitter, &mut self.rng);
-                let keeps_order = path.stamped && self.jitter.is_zero();
-                let stamped = if keeps_order { unread.split() } else { BytesMut::new() };
-                let first = Held { due, sender, bottleneck: leg.bottleneck, route, bytes };
-                self.in_flight.push(first, Rest { stamped, segment_bytes, delay });
-            }
-        })
-    }
-
-    /// Passes what has arrived by `now` through bottlenecks, cuts, loss and the downlink's cap.
-    fn land(&mut self, now: Duration) {
-        let (board, index) = (&self.board, self.index);
-        let own = board.condition(index);
-        let mut ingress_bytes = 0;
-        let mut settle = |held: Held, fate| match fate {
-            Fate::Delivered(due) => {
-                ingress_bytes += held.wire_bytes();
-                self.queued.push_back(Held { due, ..held });
-            }
-            Fate::Lost => board.add(index, Count::Lost, 1),
-            Fate::Overflowed => board.add(index, Count::DownlinkDrops, 1),
-        };
-        let downlink = &mut self.downlink;
-        downlink.shaper.set_rate(own.link.scaled(1.0 / self.stretch).down_bps);
-        while let Some(held) = self.in_flight.pop_due(now) {
-            if let Some(shared) = held.bottleneck {
-                let cap = &self.bottlenecks[shared];
-                let charge = |paid_at| cap.charge(paid_at, held.due, now, held.wire_bytes());
-                let Some(departure) = board.charge_bottleneck(shared, charge) else {
-                    settle(held, Fate::Overflowed);
-                    continue;
-                };
-                let leg = self.routes.leg(held.sender, index, Some(shared));
-                let delay = self.paths[held.sender].delay;
-                let due = if leg.is_delayed { departure + delay } else { departure };
-                self.in_flight
-                    .push(Held { due, bottleneck: leg.bottleneck, ..held }, Rest::default());
-            } else if board.condition(held.sender).reaches(&own) {
-                // A sender that was descheduled may have sent this after a later one had landed.
-                self.last_arrival = self.last_arrival.max(held.due);
-                downlink.offer(self.last_arrival, held.sender, held, &mut self.rng, &mut settle);
+    /// Has the uplink fill the tray, and gives that to the kernel.
+    fn use_uplink(&mut self, fill: impl FnOnce(&mut Outbound, &mut Tray)) {
+        let Shared { index, board, leads, bell, outbound, .. } = &*self.shared;
+        let mut outbound = lock(outbound);
+        fill(&mut outbound, &mut self.tray);
+        let _turn = outbound.holds_back().then_some(outbound);
+        let mut rest = &self.tray.bytes[..];
+        for Parcel { peer, route, departure, bytes, segment_bytes } in self.tray.parcels.drain(..) {
+            let burst = rest.split_off(..bytes).map(|bytes| Burst { route, bytes, segment_bytes });
+            // A real link gives its user no error for a drop, so the node is not told of this one either.
+            if burst.is_none_or(|burst| self.socket.send(Instant::now(), burst).is_err()) {
+                board.add(*index, Count::HostDrops, bytes.div_ceil(segment_bytes));
+            } else if let Some(bell) = bell {
+                bell.announce(peer, departure + leads[peer], bytes);
             }
         }
-        downlink.advance(now, &mut self.rng, settle);
-        board.add(index, Count::IngressBytes, ingress_bytes);
+        self.tray.bytes.clear();
     }
 
     fn receive_at(
         &mut self,
         clock: impl Fn() -> Duration,
-        deliver: &mut dyn FnMut(Route, BytesMut),
+        take: &mut dyn FnMut(&mut [Received<'_>]),
     ) -> bool {
-        let now = clock();
-        // What the kernel still has may be due before what we have, so nothing lands until then.
-        let unread = self.read(clock);
-        if !unread || self.in_flight.is_full() {
-            self.land(now);
+        if let Some(bell) = &self.shared.bell {
+            let (now, mut expected) = (clock(), lock(&self.shared.expected));
+            if self.sleeps_until.take().is_some_and(|until| now < until) {
+                bell.silence();
+            }
+            let due = [*expected, bell.on_reading()].into_iter().filter(|&due| due > now);
+            *expected = due.min().unwrap_or(Duration::MAX);
         }
-        for _ in 0..DELIVERY_BATCH {
-            let Some(held) = self.queued.pop_front_if(|held| held.due <= now) else {
-                return unread;
-            };
-            deliver(held.route, held.bytes);
-        }
-        true
+        let more = lock(&self.shared.inbound).receive(clock, &mut self.delivery);
+        self.delivery.lend(take);
+        more
     }
 
     fn due(&self) -> Option<Duration> {
-        let first = self.in_flight.peek();
-        // Nothing can be delivered before its own bits have passed the cap.
-        let landing = first.map(|held| held.due + self.downlink.shaper.time_for(held.wire_bytes()));
-        let receiving = self.queued.front().map(|held| held.due).or(landing);
-        // Others must see this receiver's share of a bottleneck when it is used, and not later.
-        let sharing = first.filter(|_| !self.bottlenecks.is_empty()).map(|held| held.due);
-        let (up, down) = (self.uplink.next_due(), self.downlink.shaper.next_due());
-        let departing = self.departing.front().map(|run| run.due);
-        [up, down, receiving, sharing, departing].into_iter().flatten().min()
+        let receiving = lock(&self.shared.inbound).due();
+        receiving.into_iter().chain(lock(&self.shared.outbound).due()).min()
+    }
+
+    /// When a sleep that is meant to last `until` this time must end.
+    fn sleep_at(&mut self, until: Duration) -> Duration {
+        let until = self.due().unwrap_or(until).min(until).min(*lock(&self.shared.expected));
+        *self.sleeps_until.insert(self.shared.bell.as_ref().map_or(until, |bell| bell.arm(until)))
     }
 }
 
-fn validator_at(address: SocketAddr, first_port: u16, paths: &[Path]) -> Option<usize> {
-    address.port().checked_sub(first_port).map(usize::from).filter(|index| *index < paths.len())
+fn validator_at(address: SocketAddr, first_port: u16, validators: usize) -> Option<usize> {
+    address.port().checked_sub(first_port).map(usize::from).filter(|index| *index < validators)
 }
 
 /// A validator's rates at this moment, in real time.
@@ -333,17 +177,10 @@ fn true_link(board: &Board, index: usize, stretch: f64) -> Link {
     board.condition(index).link.scaled(1.0 / stretch)
 }
 
-/// A real link gives its user no error for a drop, so the node is not told of this one either.
-fn transmit(socket: &mut UdpSocket, burst: Burst<'_>, board: &Board, index: usize) {
-    if socket.send(Instant::now(), burst).is_err() {
-        board.add(index, Count::HostDrops, burst.bytes.len().div_ceil(burst.segment_bytes));
-    }
-}
-
 // The node's `now` is from the start of its turn. Departures counted from that would be early.
 impl Socket for Emulated {
     fn fd(&self) -> BorrowedFd<'_> {
-        self.socket.fd()
+        self.shared.bell.as_ref().map_or_else(|| self.socket.fd(), Bell::fd)
     }
 
     fn local_addr(&self) -> SocketAddr {
@@ -355,20 +192,54 @@ impl Socket for Emulated {
     }
 
     fn send(&mut self, _now: Instant, burst: Burst<'_>) -> io::Result<()> {
-        self.send_at(monotonic(), burst)
+        self.send_at(monotonic, burst)
     }
 
     fn receive(&mut self, _now: Instant, deliver: &mut dyn FnMut(Route, BytesMut)) -> bool {
-        self.receive_at(monotonic, deliver)
+        self.receive_at(monotonic, &mut |bursts| {
+            for burst in bursts {
+                burst
+                    .bytes
+                    .chunks(burst.segment_bytes)
+                    .for_each(|it| deliver(burst.route, it.into()));
+            }
+        })
+    }
+
+    fn receive_in_place(
+        &mut self,
+        _now: Instant,
+        take: &mut dyn FnMut(&mut [Received<'_>]),
+    ) -> bool {
+        self.receive_at(monotonic, take)
+    }
+
+    fn try_clone(&self) -> Option<Box<dyn Socket>> {
+        Some(Box::new(Self::handle(self.socket.try_clone()?, self.shared.clone())))
+    }
+
+    /// It is that of a host with the advised settings, but never overflows.
+    fn buffer_use(&self) -> Option<BufferUse> {
+        let (_, due) = lock(&self.shared.inbound).advance(monotonic);
+        Some(BufferUse { used_bytes: due * MAX_WIRE_BYTES, limit_bytes: 2 * SOCKET_BUFFER_BYTES })
+    }
+
+    fn dropped_datagrams(&self) -> Option<u64> {
+        self.socket.dropped_datagrams()
     }
 
     fn flush(&mut self, _now: Instant) {
-        self.flush_at(monotonic());
+        self.flush_at(monotonic);
     }
 
     fn next_due(&self) -> Option<Instant> {
         let wait = self.due()?.saturating_sub(monotonic());
         Some(Instant::now() + wait)
+    }
+
+    fn sleep_until(&mut self, until: Instant) -> Instant {
+        let (now, real) = (monotonic(), Instant::now());
+        real + self.sleep_at(now + until.saturating_duration_since(real)).saturating_sub(now)
     }
 }
 

@@ -5,7 +5,10 @@ use std::net::IpAddr;
 use nix::poll::{PollFd, PollFlags, poll};
 
 use super::*;
-use crate::plan::{Action, Carries, Condition, Direction, Overrides, Plan, Queue, Queues};
+use crate::links::HEADER_BYTES;
+use crate::plan::{
+    Action, Bottleneck, Carries, Condition, Direction, Overrides, Plan, Queue, Queues,
+};
 use crate::scenario::Scenario;
 use crate::testnet::Links;
 use crate::testnet::setup::own_loopback;
@@ -62,6 +65,7 @@ impl Bed {
                 index,
                 board.clone(),
             )
+            .with_bell(&setup)
         };
         Self { links: (0..3).map(link).collect(), setup, board, _dir: dir }
     }
@@ -78,15 +82,17 @@ impl Bed {
         let bytes = vec![from as u8; datagrams * DATAGRAM_BYTES];
         for bytes in bytes.chunks(self.links[from].max_segments() * DATAGRAM_BYTES) {
             let burst = Burst { route, bytes, segment_bytes: DATAGRAM_BYTES };
-            self.links[from].send_at(at_ms * MS, burst).unwrap();
+            self.links[from].send_at(|| at_ms * MS, burst).unwrap();
             self.take_from_kernel(at_ms, to);
         }
     }
 
     /// Loopback may leave a datagram to another core, so this waits a little for it.
     fn take_from_kernel(&mut self, now_ms: u32, to: usize) {
-        while poll(&mut [PollFd::new(self.links[to].fd(), PollFlags::POLLIN)], 50_u8) == Ok(1) {
-            self.links[to].read(|| now_ms * MS);
+        while poll(&mut [PollFd::new(self.links[to].socket.fd(), PollFlags::POLLIN)], 50_u8)
+            == Ok(1)
+        {
+            lock(&self.links[to].shared.inbound).read(|| now_ms * MS);
         }
     }
 
@@ -94,9 +100,11 @@ impl Bed {
     fn deliveries(&mut self, to: usize, every_ms: usize) -> Vec<(u32, u8)> {
         let mut deliveries = Vec::new();
         for now_ms in (0..=1000).step_by(every_ms) {
-            let mut deliver = |_, bytes: BytesMut| {
-                assert_eq!(bytes, vec![bytes[0]; DATAGRAM_BYTES]);
-                deliveries.push((now_ms, bytes[0]));
+            let mut deliver = |bursts: &mut [Received<'_>]| {
+                for bytes in bursts.iter().flat_map(|it| it.bytes.chunks(it.segment_bytes)) {
+                    assert_eq!(bytes, vec![bytes[0]; DATAGRAM_BYTES]);
+                    deliveries.push((now_ms, bytes[0]));
+                }
             };
             while self.links[to].receive_at(|| now_ms * MS, &mut deliver) {}
         }
@@ -160,7 +168,7 @@ fn a_datagram_for_another_machine_waits_for_its_departure_and_has_no_stamp() {
     bed.send(0, 0, 1, 2);
     assert_eq!((bed.links[0].due(), bed.links[1].due()), (Some(MS), None));
     for now_ms in [1, 2] {
-        bed.links[0].flush_at(now_ms * MS);
+        bed.links[0].flush_at(|| now_ms * MS);
         bed.take_from_kernel(now_ms, 1);
     }
     assert_eq!(bed.deliveries(1, 1), [(22, 0), (23, 0)]);
@@ -186,7 +194,7 @@ fn behind_fq_codel_a_datagram_overtakes_the_burst_for_another_peer() {
     bed.send(0, 0, 1, 10);
     bed.send(0, 0, 2, 1);
     while let Some(due) = bed.links[0].due() {
-        bed.links[0].flush_at(due);
+        bed.links[0].flush_at(|| due);
     }
     bed.take_from_kernel(0, 1);
     bed.take_from_kernel(0, 2);
@@ -209,4 +217,47 @@ fn two_receivers_take_turns_at_their_senders_shared_uplink() {
     bed.send(2, 0, 2, 1);
     assert_eq!(bed.deliveries(0, 1), [(1 + 10 + 20 + 1, 1), (1 + 20 + 20 + 1, 1)]);
     assert_eq!(bed.deliveries(2, 1), [(1 + 30 + 20 + 2 + 1, 0)]);
+}
+
+#[test]
+fn a_sleeping_receiver_is_woken_only_for_what_it_would_otherwise_miss() {
+    let mut bed = Bed::new(13_100, 1, 1.0);
+    let is_rung = |bed: &Bed| poll(&mut [PollFd::new(bed.links[1].fd(), PollFlags::POLLIN)], 0_u8);
+    let send = |bed: &mut Bed, at_ms: u32, datagrams| {
+        let (route, bytes) = (Route { remote: bed.setup.address(1), local_ip: None }, [0; 1208]);
+        let burst = Burst { route, bytes: &bytes, segment_bytes: DATAGRAM_BYTES };
+        (0..datagrams).for_each(|_| bed.links[0].send_at(|| at_ms * MS, burst).unwrap());
+    };
+    let sleep = |bed: &mut Bed, now_ms: u32, until_ms: u32| {
+        bed.take_from_kernel(now_ms, 1);
+        bed.links[1].receive_at(|| now_ms * MS, &mut |_| {});
+        bed.links[1].sleep_at(until_ms * MS)
+    };
+    assert_eq!(sleep(&mut bed, 0, 10), 10 * MS);
+    send(&mut bed, 1, 1);
+    assert_eq!((is_rung(&bed), bed.links[1].sleep_at(50 * MS)), (Ok(0), 22 * MS));
+
+    assert_eq!(sleep(&mut bed, 30, 100), 100 * MS);
+    send(&mut bed, 31, 1);
+    assert_eq!(is_rung(&bed), Ok(1), "it would have slept beyond the arrival");
+    assert_eq!((sleep(&mut bed, 31, 40), is_rung(&bed)), (40 * MS, Ok(0)));
+    send(&mut bed, 32, 60);
+    assert_eq!(is_rung(&bed), Ok(1), "its socket is filling");
+}
+
+#[test]
+fn a_second_handle_shares_the_caps_and_whole_bursts_arrive_whole() {
+    let mut bed = Bed::new(13_110, 1, 1.0);
+    let second =
+        Emulated::handle(bed.links[0].socket.try_clone().unwrap(), bed.links[0].shared.clone());
+    bed.links.push(second);
+    bed.send(0, 0, 1, 10);
+    bed.send(0, 3, 1, 10);
+    let mut lengths = Vec::new();
+    for now_ms in [31, 41] {
+        bed.links[1].receive_at(|| now_ms * MS, &mut |bursts| {
+            lengths.extend(bursts.iter().map(Received::datagrams));
+        });
+    }
+    assert_eq!(lengths, [10, 10]);
 }

@@ -119,4 +119,8 @@ impl Socket for Noisy {
     fn next_due(&self) -> Option<Instant> {
         Some(self.socket.next_due().map_or(self.next, |due| due.min(self.next)))
     }
+
+    fn sleep_until(&mut self, until: Instant) -> Instant {
+        self.socket.sleep_until(until.min(self.next))
+    }
 }
