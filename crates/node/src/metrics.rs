@@ -2,8 +2,6 @@
 //!
 //! Every value of every label is there from the start, so that the first event counts as an increase.
 
-use std::os::fd::BorrowedFd;
-
 use prometheus::core::Collector;
 use prometheus::{
     Gauge, Histogram, HistogramOpts, IntCounter, IntCounterVec, IntGaugeVec, Opts, Registry,
@@ -68,7 +66,7 @@ impl Metrics {
     }
 
     /// All metrics, in Prometheus's text format. It reads `/proc`.
-    pub fn render(self, status: &Status, socket: Option<SocketId>) -> String {
+    pub fn render(self, status: &Status, socket_drops: Option<u64>) -> String {
         let registry = Registry::new();
         let add = |metric: Box<dyn Collector>| registry.register(metric).expect(WELL_FORMED);
         add(Box::new(self.delivery_seconds));
@@ -85,7 +83,7 @@ impl Metrics {
         }
         add(Box::new(link_confidence(status)));
         let help = "Datagrams that the kernel dropped because the socket's buffer was full";
-        let drops = socket.and_then(SocketId::drops).map(|drops| ("socket_dropped", help, drops));
+        let drops = socket_drops.map(|drops| ("socket_dropped", help, drops));
         for (name, help, value) in totals(status).into_iter().chain(drops) {
             let counter = IntCounter::with_opts(options(&format!("{name}_total"), help));
             let counter = counter.expect(WELL_FORMED);
@@ -124,27 +122,6 @@ fn link_confidence(Status { swarm, .. }: &Status) -> IntGaugeVec {
         }
     }
     family
-}
-
-/// A socket's inode, by which Linux lists it.
-#[derive(Clone, Copy)]
-pub struct SocketId(u64);
-
-impl SocketId {
-    pub fn of(socket: BorrowedFd<'_>) -> Option<Self> {
-        rustix::fs::fstat(socket).ok().map(|stat| Self(stat.st_ino))
-    }
-
-    /// The one kind of drop that the node cannot see for itself.
-    fn drops(self) -> Option<u64> {
-        const INODE_COLUMN: usize = 9;
-        let inode = self.0.to_string();
-        ["/proc/self/net/udp", "/proc/self/net/udp6"].into_iter().find_map(|path| {
-            let table = std::fs::read_to_string(path).ok()?;
-            let mut rows = table.lines().map(str::split_whitespace);
-            rows.find(|row| row.clone().nth(INODE_COLUMN) == Some(&inode))?.last()?.parse().ok()
-        })
-    }
 }
 
 #[rustfmt::skip]

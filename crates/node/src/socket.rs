@@ -6,6 +6,7 @@
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Instant;
 
 use bytes::BytesMut;
@@ -155,6 +156,12 @@ pub trait Socket: Send {
         None
     }
 
+    /// How many datagrams have found the receive buffer full, if that can be known. The kernel counts a burst that it has
+    /// merged as one, so this is an estimate.
+    fn dropped_datagrams(&self) -> Option<u64> {
+        None
+    }
+
     /// Called at the end of every turn.
     fn flush(&mut self, _now: Instant) {}
 
@@ -162,6 +169,50 @@ pub trait Socket: Send {
     fn next_due(&self) -> Option<Instant> {
         None
     }
+
+    /// The node is about to sleep on the descriptor `until` this time. Gives the time at which it must wake.
+    fn sleep_until(&mut self, until: Instant) -> Instant {
+        self.next_due().map_or(until, |due| due.min(until))
+    }
+}
+
+/// Turns the kernel's count of dropped bursts into one of datagrams. A dropped burst is taken to be as long as those
+/// that had filled the buffer, which are the next to be read.
+#[derive(Default)]
+struct Drops {
+    bursts: u32,
+    datagrams: u64,
+}
+
+impl Drops {
+    /// Counts the drops since the last call, after the socket has given these bursts.
+    fn update(&mut self, socket: &socket2::Socket, read: &[Received<'_>]) {
+        let Some((_, bursts)) = memory_info(socket) else { return };
+        let datagrams_each =
+            read.iter().map(Received::datagrams).sum::<usize>() as f64 / read.len() as f64;
+        let new = bursts.wrapping_sub(std::mem::replace(&mut self.bursts, bursts));
+        self.datagrams += (f64::from(new) * datagrams_each).round() as u64;
+    }
+}
+
+/// The kernel's figures for a socket's receive buffer, and its count of the bursts that it has dropped.
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "socket2 lacks this option")]
+fn memory_info(socket: &socket2::Socket) -> Option<(BufferUse, u32)> {
+    use std::os::fd::AsRawFd;
+    let mut counts = [0u32; 9];
+    let (fd, mut length) = (socket.as_raw_fd(), size_of_val(&counts) as libc::socklen_t);
+    let (level, name, value) = (libc::SOL_SOCKET, libc::SO_MEMINFO, counts.as_mut_ptr().cast());
+    // SAFETY: the descriptor is open, and the kernel writes only the `length` bytes of `counts`.
+    let status = unsafe { libc::getsockopt(fd, level, name, value, &raw mut length) };
+    let [used, limit, .., drops] = counts;
+    let buffer = BufferUse { used_bytes: used as usize, limit_bytes: limit as usize };
+    (status == 0).then_some((buffer, drops))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn memory_info(_: &socket2::Socket) -> Option<(BufferUse, u32)> {
+    None
 }
 
 /// The kernel's socket, with batched receiving and segmentation offload where it has them.
@@ -175,6 +226,8 @@ pub struct UdpSocket {
     buffers: Vec<u8>,
     /// The next read asks for so many bursts.
     read_bursts: usize,
+    /// All handles to the socket share this.
+    drops: Arc<Mutex<Drops>>,
 }
 
 impl UdpSocket {
@@ -193,8 +246,8 @@ impl UdpSocket {
         let state = UdpSocketState::new((&socket).into())?;
         let (max_segments, buffers) =
             (state.max_gso_segments(), vec![0; BATCH_SIZE * MERGED_BYTES]);
-        let socket =
-            Self { socket, state, local_addr, max_segments, buffers, read_bursts: BATCH_SIZE };
+        let (read_bursts, drops) = (BATCH_SIZE, Arc::default());
+        let socket = Self { socket, state, local_addr, max_segments, buffers, read_bursts, drops };
         socket.enforce_route_mtu(true);
         Ok(socket)
     }
@@ -260,6 +313,11 @@ impl UdpSocket {
             let bytes: usize = bursts.iter().map(|burst| burst.bytes.len()).sum();
             self.read_bursts =
                 BATCH_SIZE.min(READ_BYTES * bursts.len() / bytes).min(2 * self.read_bursts);
+            // No buffer is so small that it could have overflowed before a lesser read.
+            if is_full || bytes >= MERGED_BYTES {
+                let mut drops = self.drops.lock().unwrap_or_else(PoisonError::into_inner);
+                drops.update(&self.socket, &bursts);
+            }
             take(&mut bursts);
         }
         is_full
@@ -313,22 +371,18 @@ impl Socket for UdpSocket {
         outcome
     }
 
-    #[cfg(target_os = "linux")]
-    #[expect(unsafe_code, reason = "socket2 lacks this option")]
     fn buffer_use(&self) -> Option<BufferUse> {
-        use std::os::fd::AsRawFd;
-        let mut counts = [0u32; 2];
-        let (fd, mut length) = (self.socket.as_raw_fd(), size_of_val(&counts) as libc::socklen_t);
-        let (level, name, value) = (libc::SOL_SOCKET, libc::SO_MEMINFO, counts.as_mut_ptr().cast());
-        // SAFETY: the descriptor is open, and the kernel writes only the `length` bytes of `counts`.
-        let status = unsafe { libc::getsockopt(fd, level, name, value, &raw mut length) };
-        let [used_bytes, limit_bytes] = counts.map(|bytes| bytes as usize);
-        (status == 0).then_some(BufferUse { used_bytes, limit_bytes })
+        memory_info(&self.socket).map(|(buffer, _)| buffer)
+    }
+
+    fn dropped_datagrams(&self) -> Option<u64> {
+        memory_info(&self.socket)?;
+        Some(self.drops.lock().unwrap_or_else(PoisonError::into_inner).datagrams)
     }
 
     fn try_clone(&self) -> Option<Box<dyn Socket>> {
         let clone = Self::adopt(self.socket.try_clone().ok()?.into()).ok()?;
-        Some(Box::new(Self { max_segments: self.max_segments, ..clone }))
+        Some(Box::new(Self { max_segments: self.max_segments, drops: self.drops.clone(), ..clone }))
     }
 
     fn receive_in_place(
@@ -362,5 +416,23 @@ mod tests {
             assert!(socket.send(Instant::now(), burst).is_err());
         }
         assert_eq!(socket.max_segments(), segments);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn drops_are_counted_in_datagrams_whether_or_not_the_kernel_has_merged_them() {
+        for each in [1, 40] {
+            let [mut sender, mut receiver] =
+                [(); 2].map(|()| UdpSocket::bind(([127, 0, 0, 1], 0).into()).unwrap());
+            receiver.socket.set_recv_buffer_size(200_000).unwrap();
+            let route = Route { remote: receiver.local_addr(), local_ip: None };
+            let each = sender.max_segments().min(each);
+            let burst = Burst { route, bytes: &vec![0; each * 1400], segment_bytes: 1400 };
+            (0..400).for_each(|_| sender.send(Instant::now(), burst).unwrap());
+            let mut received = 0;
+            while receiver.receive(Instant::now(), &mut |_, _| received += 1) {}
+            assert!(received < 400 * each);
+            assert_eq!(receiver.dropped_datagrams(), Some((400 * each - received) as u64));
+        }
     }
 }
