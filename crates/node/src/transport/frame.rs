@@ -7,7 +7,8 @@
 //! | `81 id:u16` | query: has MTU probe `id` arrived? For 0: has a long frame, just now? |
 //! | `82 id:u16`, `83 id:u16` | reply: no, yes |
 //! | `84 id:u16 zeros..` | MTU probe `id` |
-//! | `85` | confirmation: a [sealed datagram](super::bypass) that asked for one has arrived |
+//! | `85 second:u32` | confirmation: a [sealed datagram](super::bypass) that asked for one has arrived, in this second |
+//! | `86 second:u32` | one could not be opened, in this second |
 //! | `f0` to `f2` | a [`TwinFrame`] |
 //!
 //! A frame with any other first byte is a later release's, and is skipped. So are bytes after a frame's last field.
@@ -22,6 +23,7 @@ const LOST: u8 = 0x82;
 const ARRIVED: u8 = 0x83;
 const PROBE: u8 = 0x84;
 const CONFIRMATION: u8 = 0x85;
+const UNREADABLE: u8 = 0x86;
 
 pub const FRAGMENT_HEADER_BYTES: usize = 7;
 
@@ -62,7 +64,11 @@ pub enum Frame {
         id: u16,
         arrived: bool,
     },
-    Confirmation,
+    /// The second of the sender's clock in which a sealed datagram came, and whether that is a confirmation.
+    Clock {
+        second: u32,
+        confirms: bool,
+    },
     /// About two processes that have one key.
     Twin(Box<TwinFrame>),
     /// One that only a later release knows.
@@ -81,7 +87,10 @@ impl Frame {
         }
         match *frame {
             [first, ..] if first < FRAGMENT => Ok(Self::Packet(frame)),
-            [CONFIRMATION, ..] => Ok(Self::Confirmation),
+            [kind @ (CONFIRMATION | UNREADABLE), a, b, c, d, ..] => Ok(Self::Clock {
+                second: u32::from_be_bytes([a, b, c, d]),
+                confirms: kind == CONFIRMATION,
+            }),
             [PROBE, a, b, ..] => {
                 Ok(Self::Probe { id: u16::from_be_bytes([a, b]), frame_bytes: frame.len() })
             }
@@ -89,7 +98,7 @@ impl Frame {
             [kind @ (LOST | ARRIVED), a, b, ..] => {
                 Ok(Self::Reply { id: u16::from_be_bytes([a, b]), arrived: kind == ARRIVED })
             }
-            [FRAGMENT..=CONFIRMATION, ..] => Err(Malformed),
+            [FRAGMENT..=UNREADABLE, ..] => Err(Malformed),
             _ => Ok(Field::read_or_skip(frame.clone())?.map_or(Self::Unknown(frame), Self::Twin)),
         }
     }
@@ -106,7 +115,10 @@ impl Frame {
                 frame.resize(frame_bytes.max(frame.len()), 0);
                 frame.into()
             }
-            Self::Confirmation => Bytes::from_static(&[CONFIRMATION]),
+            Self::Clock { second, confirms } => {
+                let kind = if confirms { CONFIRMATION } else { UNREADABLE };
+                [&[kind][..], &second.to_be_bytes()].concat().into()
+            }
             Self::Twin(frame) => frame.encode(),
             Self::Query { id } => header(QUERY, id).into(),
             Self::Reply { id, arrived } => header(if arrived { ARRIVED } else { LOST }, id).into(),

@@ -3,8 +3,9 @@
 //! The header is the nonce, so it cannot be changed on the way. Its first two bits are zero, which no QUIC packet's
 //! are (RFC 9443). Each direction has a secret of its own, and numbers its datagrams from zero.
 //!
-//! The nonce also has the sender's count of seconds, and a receiver drops a datagram that is over [`MAX_AGE_S`] old.
-//! A piece that came minutes late could be checked against a later block, and get its honest sender banned.
+//! A receiver drops a datagram that is over [`MAX_AGE_S`] old. A piece that came minutes late could be checked against a
+//! later block, and get its honest sender banned. So the nonce also has the time of sealing, by the *receiver's* count of
+//! the connection's seconds. The sender learns that count from each confirmation, so the two clocks need not keep pace.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -24,8 +25,8 @@ const ASKS: u8 = 0x20;
 
 /// No useful datagram is this late. The two ends' handshakes may also have ended some seconds apart.
 const MAX_AGE_S: i8 = 8;
-/// The estimate of the sender's clock is corrected by a second in so many. Real clocks drift apart half as fast at most.
-const SLEW_S: u32 = 1000;
+/// A receiver's count stands still while it hears nothing, and it ends a connection that is idle for 30 s.
+const MAX_LEAD_S: i8 = 40;
 
 pub type Secret = [u8; 32];
 
@@ -35,7 +36,7 @@ pub struct Header {
     pub asks: bool,
     /// How many bytes follow the frame, so that the fragments of a packet have one length. It is below 32.
     pub padding: u8,
-    /// The low byte of the seconds since the sender's handshake.
+    /// The low byte of the receiver's count of seconds, as far as the sender knows.
     pub second: u8,
     /// It has 48 bits, which last for years at any rate.
     pub number: u64,
@@ -49,6 +50,12 @@ impl Header {
         };
         let number = u64::from_be_bytes(header) & u64::MAX >> 16;
         Some(Self { asks: flags & ASKS != 0, padding: flags & !ASKS, second, number })
+    }
+
+    /// The second in which it was sealed, if it is fresh `now`. A far older one gets a wrong second, and does not open.
+    pub fn second_near(self, now: u32) -> Option<u32> {
+        let ahead = self.second.wrapping_sub(now as u8) as i8;
+        now.checked_add_signed(ahead.into()).filter(|_| (-MAX_AGE_S..=MAX_LEAD_S).contains(&ahead))
     }
 
     pub fn to_bytes(self) -> [u8; HEADER_BYTES] {
@@ -121,42 +128,6 @@ impl SendKeys {
     }
 }
 
-/// A receiver's estimate of the sender's count of seconds.
-#[derive(Clone, Copy, Default)]
-pub struct SendersClock {
-    /// The receiver's own count, and how far the sender's is ahead of that.
-    own: u32,
-    lead: i32,
-    corrected_at: u32,
-    /// The latest second of the datagrams that have come since `own` last changed.
-    newest: Option<u32>,
-}
-
-impl SendersClock {
-    fn now(&self) -> u32 {
-        self.own.saturating_add_signed(self.lead)
-    }
-
-    /// The second in which a datagram was sealed, if it is fresh. A far older one gets a wrong second, and does not open.
-    pub fn second_of(&self, header: Header) -> Option<u32> {
-        let ahead = header.second.wrapping_sub(self.now() as u8) as i8;
-        self.now().checked_add_signed(ahead.into()).filter(|_| ahead >= -MAX_AGE_S)
-    }
-
-    pub fn on_accepted(&mut self, second: u32) {
-        self.newest = self.newest.max(Some(second));
-    }
-
-    /// The receiver's own count has changed.
-    pub fn advance(&mut self, own: u32) {
-        if let Some(newest) = self.newest.take().filter(|_| own >= self.corrected_at + SLEW_S) {
-            self.lead += newest.cmp(&self.now()) as i32;
-            self.corrected_at = own;
-        }
-        self.own = own;
-    }
-}
-
 /// Takes each number once, by a sliding window (RFC 6479).
 pub struct ReceiveKeys {
     secret: Secret,
@@ -167,13 +138,14 @@ pub struct ReceiveKeys {
     keys: [Option<Arc<Key>>; 3],
     /// It is empty until the first datagram.
     window: Vec<u64>,
-    pub clock: SendersClock,
+    /// The seconds since the handshake, when the peer was last heard.
+    pub second: u32,
 }
 
 impl ReceiveKeys {
     pub fn new(secret: Secret) -> Self {
-        let (keys, window, clock) = Default::default();
-        Self { secret, end: 0, accepted: 0, keys, window, clock }
+        let (keys, window, second) = Default::default();
+        Self { secret, end: 0, accepted: 0, keys, window, second }
     }
 
     /// The key for a number, unless that is so far off that the datagram is a forgery or a replay.
@@ -257,21 +229,6 @@ mod tests {
             assert!(key.open(&mut late.clone(), 0).is_none());
             assert!(open(&mut receiver, seal(&mut sender, b"new")).is_some());
             assert!(open(&mut receiver, late).is_some());
-        }
-    }
-
-    #[test]
-    fn the_estimate_follows_a_clock_that_drifts_for_a_week() {
-        for parts_per_million in [-500i64, 500] {
-            let mut clock = SendersClock::default();
-            for own in 0..7 * 86_400 {
-                clock.advance(own);
-                let drift = i64::from(own) * parts_per_million / 1_000_000;
-                let second = own.saturating_add_signed(drift as i32);
-                let header = Header { asks: false, padding: 0, second: second as u8, number: 0 };
-                assert_eq!(clock.second_of(header), Some(second));
-                clock.on_accepted(second);
-            }
         }
     }
 

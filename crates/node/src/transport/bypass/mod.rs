@@ -28,6 +28,11 @@ use crate::socket::Route;
 const MIN_PACKETS: usize = 8;
 /// A confirmation is good for this long. The next burst after that asks for another.
 const CONFIRMED_FOR: Duration = Duration::from_millis(200);
+/// After this long without one, the two clocks may have parted by 5 s, if one is slewed as fast as chrony does. A burst
+/// could be refused as old, so there is a new trial.
+const CLOCKS_AGREE_FOR: Duration = Duration::from_secs(60);
+/// A peer whose datagrams do not open is told this node's clock no more often than this.
+const CLOCK_GAP: Duration = Duration::from_millis(500);
 /// A confirmation may take twice the round trip and the first of these, but no longer than the second.
 const PATIENCE: [Duration; 2] = [Duration::from_millis(150), Duration::from_millis(500)];
 /// A receiver confirms no more often than this.
@@ -70,6 +75,10 @@ pub struct Bypass {
     /// When the handshake ended, and the seconds since then that the opener knows of.
     began_at: Time,
     second: u32,
+    /// How far the peer's count was ahead of that when it last told it.
+    peers_lead: i64,
+    /// When the peer may next be told of datagrams that do not open.
+    tell_clock_at: Time,
     keys: SendKeys,
     pub outbox: Arc<Outbox>,
     pub opener: Arc<Opener>,
@@ -99,6 +108,8 @@ impl Bypass {
             trial_gap: TRIAL_GAPS[0],
             began_at: now,
             second: 0,
+            peers_lead: 0,
+            tell_clock_at: Time::ZERO,
             keys: SendKeys::new(own),
             outbox: Arc::default(),
             opener: Arc::new(Opener::new(handle, peers)),
@@ -121,8 +132,12 @@ impl Bypass {
     /// Chooses the way for so many packets. None may overtake a batch that a helper has yet to send.
     pub fn choose(&mut self, now: Time, packets: usize, rtt: Duration) -> Way {
         let patience = PATIENCE[1].min(PATIENCE[0] + 2 * rtt);
-        if matches!(self.state, State::Asking { since, .. } if now - since > patience) {
-            self.close(now);
+        match self.state {
+            State::Asking { since, .. } if now - since > patience => self.close(now),
+            State::Confirmed { at } if now - at > CLOCKS_AGREE_FOR => {
+                self.state = State::Closed { trial_at: now };
+            }
+            _ => {}
         }
         match self.state {
             _ if self.outbox.is_busy() => Way::Sealed,
@@ -155,7 +170,7 @@ impl Bypass {
             State::Confirmed { .. } => usize::MAX,
             State::Asking { bytes, .. } => bytes,
         };
-        let second = self.advance(now);
+        let second = (i64::from(self.advance(now)) + self.peers_lead) as u32;
         Batch::new(&self.outbox, &mut self.keys, second, route, packets, frame_bytes, asking_bytes)
     }
 
@@ -167,7 +182,24 @@ impl Bypass {
         }
     }
 
-    pub fn on_confirmation(&mut self, now: Time) {
+    /// The peer has told its count of seconds. If that was held up on the way, datagrams seem older, and never fresher.
+    pub fn on_clock(&mut self, now: Time, second: u32, confirms: bool) {
+        self.peers_lead = i64::from(second) - i64::from(self.advance(now));
+        if confirms {
+            self.on_confirmation(now);
+        }
+    }
+
+    /// Datagrams from the peer's address did not open. Says whether to tell it this node's clock.
+    pub fn on_unreadable(&mut self, now: Time) -> bool {
+        let is_due = now >= self.tell_clock_at;
+        if is_due {
+            self.tell_clock_at = now + CLOCK_GAP;
+        }
+        is_due
+    }
+
+    fn on_confirmation(&mut self, now: Time) {
         if let State::Asking { .. } = self.state {
             self.trial_gap = TRIAL_GAPS[0].max(self.trial_gap * 3 / 4);
         }

@@ -24,7 +24,7 @@ const MIN_RUN_CHUNKS: usize = 4;
 pub enum Arrival {
     Quic(Route, BytesMut),
     Sealed(Arc<Opener>, Opened),
-    /// A sealed datagram that is forged, replayed or of no connection.
+    /// A sealed datagram that is replayed, or of no connection.
     Stray,
 }
 
@@ -35,6 +35,8 @@ pub enum Opened {
     Frame(Bytes),
     /// The peer asks for a confirmation.
     Question,
+    /// So many are forged or old, or the peer is wrong about this node's clock.
+    Unreadable(usize),
 }
 
 /// Opens one connection's sealed datagrams.
@@ -51,7 +53,7 @@ impl Opener {
 
     /// This node's count of the connection's seconds has changed.
     pub(super) fn advance(&self, second: u32) {
-        lock(&self.keys).clock.advance(second);
+        lock(&self.keys).second = second;
     }
 
     pub(super) fn counts(&self) -> [u64; 2] {
@@ -107,24 +109,24 @@ fn open_sealed(
     let Some(opener) = (count > 0).then(|| lock(&openers.0).get(&remote).cloned()).flatten() else {
         return arrivals.extend((0..count).map(|_| Arrival::Stray));
     };
-    let (mut key, clock) = (None::<Arc<Key>>, lock(&opener.keys).clock);
+    let (mut key, now) = (None::<Arc<Key>>, lock(&opener.keys).second);
     let mut genuine = Vec::from_iter(datagrams.into_iter().filter_map(|(header, datagram)| {
         if !key.as_ref().is_some_and(|key| key.covers(header.number)) {
             key = lock(&opener.keys).key_for(header.number);
         }
-        let frame = key.as_ref()?.open(datagram, clock.second_of(header)?)?;
+        let frame = key.as_ref()?.open(datagram, header.second_near(now)?)?;
         Some((header, &datagram[frame]))
     }));
-    let mut keys = lock(&opener.keys);
+    let (opened, mut keys) = (genuine.len(), lock(&opener.keys));
     genuine.retain(|(header, _)| keys.accept(header.number));
-    if let Some(second) = genuine.last().and_then(|&(header, _)| clock.second_of(header)) {
-        keys.clock.on_accepted(second);
-    }
     drop(keys);
     genuine.sort_by_key(|(header, _)| header.number);
 
-    arrivals.extend((genuine.len()..count).map(|_| Arrival::Stray));
+    arrivals.extend((genuine.len()..opened).map(|_| Arrival::Stray));
     let mut add = |opened| arrivals.push(Arrival::Sealed(opener.clone(), opened));
+    if opened < count {
+        add(Opened::Unreadable(count - opened));
+    }
     if genuine.iter().any(|(header, _)| header.asks) {
         add(Opened::Question);
     }

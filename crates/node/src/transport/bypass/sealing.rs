@@ -39,7 +39,7 @@ pub struct Batch {
     packets: Vec<Packet>,
     route: Route,
     first_number: u64,
-    /// The seconds since the handshake.
+    /// The peer's count of seconds.
     second: u32,
     /// True if packets may overtake each other, which on a slow path would look like loss.
     pub may_reorder: bool,

@@ -48,7 +48,7 @@ impl Session {
             // An honest peer gives each packet and fragment a datagram of its own.
             if !std::mem::take(&mut is_first)
                 || is_about_probe
-                || matches!(frame, Ok(Frame::Twin(_) | Frame::Confirmation | Frame::Unknown(_)))
+                || matches!(frame, Ok(Frame::Twin(_) | Frame::Clock { .. } | Frame::Unknown(_)))
             {
                 self.spend_frames(now.time, 1)?;
             }
@@ -100,8 +100,8 @@ impl Session {
         match frame {
             Frame::Packet(packet) => return Ok(Some(packet)),
             Frame::Fragment(fragment) => return join(&mut self.fragments, fragment, wire),
-            Frame::Confirmation => {
-                self.bypass.iter_mut().for_each(|it| it.on_confirmation(now.time))
+            Frame::Clock { second, confirms } => {
+                self.bypass.iter_mut().for_each(|it| it.on_clock(now.time, second, confirms))
             }
             // A probe's short frame proves nothing: QUIC may have sent it in another datagram.
             Frame::Probe { frame_bytes: ..BASE_FRAME_BYTES, .. } => {}

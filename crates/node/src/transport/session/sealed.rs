@@ -96,15 +96,28 @@ impl Session {
                 self.deliver(peer, packet, inputs);
             }
             Opened::Question => {
-                let frame = Frame::Confirmation.encode();
-                let wire_bytes = frame.len() + FRAMING_BYTES;
-                if bypass.on_question(now.time)
-                    && self.meter.pay(now.time, &mut wire.cap(), wire_bytes, Priority::Medium)
-                {
-                    self.send_datagram(now, wire, [frame]);
+                if bypass.on_question(now.time) {
+                    self.tell_clock(now, wire, true);
                 }
+            }
+            // Anybody could have sent it, so it is no sign of life.
+            Opened::Unreadable(datagrams) => {
+                wire.counters().dropped.stray += datagrams as u64;
+                if bypass.on_unreadable(now.time) {
+                    self.tell_clock(now, wire, false);
+                }
+                return;
             }
         }
         self.heard(now.time);
+    }
+
+    fn tell_clock(&mut self, now: Now, wire: &mut Wire, confirms: bool) {
+        let Some(second) = self.bypass.as_mut().map(|it| it.advance(now.time)) else { return };
+        let frame = Frame::Clock { second, confirms }.encode();
+        let priority = if confirms { Priority::Medium } else { Priority::Low };
+        if self.meter.pay(now.time, &mut wire.cap(), frame.len() + FRAMING_BYTES, priority) {
+            self.send_datagram(now, wire, [frame]);
+        }
     }
 }

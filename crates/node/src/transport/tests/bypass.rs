@@ -270,3 +270,30 @@ fn a_sealed_datagram_is_taken_a_few_seconds_late_and_never_much_later() {
         assert!(network.take_heard(1) == heard(0, &packets), "fresh ones, after {seconds} s");
     }
 }
+
+#[test]
+fn bursts_keep_their_bypass_however_far_the_two_clocks_part() {
+    for ((from, to), is_used) in [((0, 1), true), ((1, 0), true), ((0, 1), false), ((1, 0), false)]
+    {
+        let (mut network, packets) = (confirmed_pair(false), burst(20, 8));
+        let round = |network: &mut Network, packets: &[Packet]| {
+            packets.iter().for_each(|packet| network.send(from, to, packet));
+            network.send(to, from, &packets[0]);
+            network.run(ms(1));
+            let sealed =
+                network.flying_to(address(to, false)).into_iter().filter(|it| is_sealed(it));
+            let sealed = sealed.count();
+            network.run(ms(999));
+            (sealed, network.take_heard(to).len())
+        };
+        // Chrony slews by a twelfth. This is faster, and passes all that a header's byte can tell.
+        for _ in 0..150 {
+            network.lead += ms(2000);
+            let packets = &packets[..if is_used { 20 } else { 1 }];
+            assert_eq!(round(&mut network, packets).1, packets.len());
+        }
+        let rounds = [(); 4].map(|()| round(&mut network, &packets));
+        assert!(rounds.iter().all(|&(_, arrived)| arrived >= 19), "{rounds:?}");
+        assert_eq!(rounds[3], (20, 20));
+    }
+}

@@ -54,6 +54,8 @@ pub struct Network {
     epoch: Arc<Epoch>,
     nodes: Vec<(Transport, Vec<Heard>)>,
     pub now: Now,
+    /// How far node 1's clock is ahead of that.
+    pub lead: Duration,
     ipv6: bool,
     /// What the protocol would believe that all nodes have sent.
     pub accounted_bytes: u64,
@@ -138,6 +140,7 @@ impl Network {
             epoch: Arc::new(ValidatorSet::new(0, roster, [0; 32]).into_epoch(None)),
             nodes: Vec::new(),
             now: Now { real: Instant::now(), time: Time::ZERO },
+            lead: Duration::ZERO,
             ipv6,
             accounted_bytes: 0,
             overhead_bytes: 0,
@@ -302,15 +305,17 @@ impl Network {
                 if let Some(cap) = &mut cap {
                     transport.limit_handshakes(Some(cap.refill()));
                 }
-                transport.receive(self.now, usize::MAX);
-                transport.flush(self.now);
+                let now =
+                    Now { time: self.now.time + self.lead * u32::from(node == 1), ..self.now };
+                transport.receive(now, usize::MAX);
+                transport.flush(now);
                 // Virtual time stands still while helpers work.
                 while transport.helpers.is_active() {
                     std::thread::yield_now();
                     if transport.helpers.is_reading() {
-                        transport.receive(self.now, usize::MAX);
+                        transport.receive(now, usize::MAX);
                     }
-                    transport.flush(self.now);
+                    transport.flush(now);
                 }
                 while let Some(input) = transport.poll_overhead().or_else(|| transport.poll_input())
                 {
