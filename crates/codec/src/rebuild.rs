@@ -13,7 +13,7 @@ use rayon::ThreadPool;
 use crate::{
     Chunk, Commitment, Encoded, Evidence, Layout, Pieces,
     buffer::{Buffer, MIN_KEPT_BYTES},
-    code::bands::Codeword,
+    code::bands::{Codeword, MAX_SERIAL_BYTES},
     commitment::distinct,
     early::FirstPass,
     encoded::{self, Chunks},
@@ -42,6 +42,11 @@ pub struct TooFew {
 /// False for a short block, whose memory comes from the heap. [`prepare`] does no work for it.
 pub fn needs_preparing(layout: &Layout) -> bool {
     layout.block_bytes() >= MIN_KEPT_BYTES as u64
+}
+
+/// True for a block that is coded on the calling thread alone, which then need not be of a pool.
+pub fn is_serial(layout: &Layout) -> bool {
+    layout.k() as usize * layout.chunk_bytes() <= MAX_SERIAL_BYTES
 }
 
 /// Gets memory ready for rebuilding or encoding blocks of these layouts, one after another, on the

@@ -31,7 +31,7 @@ pub(crate) const BAND_CHUNKS: usize = 128;
 
 /// A block up to this long stays on one thread. More saved a millisecond of waiting at most, and cost
 /// a third more processor time.
-const MAX_SERIAL_BYTES: usize = 2 << 20;
+pub(crate) const MAX_SERIAL_BYTES: usize = 2 << 20;
 
 /// A codeword of which exactly half is known.
 pub(crate) struct Codeword<'a> {
@@ -211,11 +211,14 @@ impl Coder {
         slots: &mut [Slot<T>],
         work: impl Fn(&dyn Kernel, &mut Slot<T>) + Sync,
     ) {
-        let count = if self.is_serial() { slots.len() } else { 1 };
-        slots.par_chunks_mut(count).with_max_len(1).for_each(|slots| {
+        let task = |slots: &mut [Slot<T>]| {
             let kernel = kernel();
             slots.iter_mut().for_each(|slot| work(&*kernel, slot));
-        });
+        };
+        match self.is_serial() {
+            true => task(slots),
+            false => slots.par_chunks_mut(1).with_max_len(1).for_each(task),
+        }
     }
 
     /// The second and the third pass.
@@ -307,10 +310,14 @@ impl Coder {
                 task.push(Part::from(part));
             }
         }
-        tasks.into_par_iter().for_each_init(
-            || (kernel(), levels.work_area(rows / count * self.width)),
-            |(kernel, area), mut parts| levels.run(&**kernel, area, &mut parts),
-        );
+        let begin = || (kernel(), levels.work_area(rows / count * self.width));
+        if let [parts] = &mut tasks[..] {
+            let (kernel, mut area) = begin();
+            return levels.run(&*kernel, &mut area, parts);
+        }
+        tasks.into_par_iter().for_each_init(begin, |(kernel, area), mut parts| {
+            levels.run(&**kernel, area, &mut parts);
+        });
     }
 
     /// Adds the derivative of a band's first half to its second half. Doing that again undoes it.

@@ -107,8 +107,9 @@ impl Driver {
             log.intercept();
             let more = self.turn(&mut inbox);
             let tick = ticker.after_turn(&self);
+            self.workers.may_rebuild_here = ticker.has_time();
             if !more {
-                self.sleep(&inbox, tick);
+                ticker.on_slept(self.sleep(&inbox, tick));
             }
         }
         self.now = self.clock.now();

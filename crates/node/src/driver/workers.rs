@@ -13,7 +13,7 @@ use swell_codec::{Chunk, Commitment, Layout, Pieces, Verdict};
 use swell_protocol::BlockId;
 use swell_protocol::live::{Input, Live};
 
-use super::crew::pool;
+use super::crew::{Crew, pool};
 use super::early::{Early, EarlyRebuilds};
 use super::inbox::Mailer;
 use crate::status::QueueDrops;
@@ -22,6 +22,9 @@ use crate::status::QueueDrops;
 /// turn of another thread. This is long enough for its part of a 16 MB block.
 #[cfg(target_os = "linux")]
 const CODING_SLICE: Duration = Duration::from_millis(30);
+
+/// A block up to this long is rebuilt in less time than it takes to wake another thread and be woken by it.
+const SHORT_BYTES: u64 = 128_000;
 
 /// So many chunks are freed in less time than it takes to wake a thread.
 const FEW_CHUNKS: usize = 1024;
@@ -75,6 +78,10 @@ pub struct Need {
 pub struct Workers {
     mailer: Mailer,
     coding: Arc<ThreadPool>,
+    /// It rebuilds the blocks that need one thread, while it keeps up. A thread of the pool would spin after each.
+    rebuilder: Crew,
+    /// True while the network thread has time to rebuild short blocks.
+    pub may_rebuild_here: bool,
     rebuilds: Rebuilds,
     pub early: EarlyRebuilds,
     pub dropped: QueueDrops,
@@ -88,6 +95,8 @@ impl Workers {
         Ok(Self {
             mailer,
             coding,
+            rebuilder: Crew::new("coding", 1, 3, 1)?,
+            may_rebuild_here: false,
             rebuilds: Rebuilds::default(),
             early: EarlyRebuilds::default(),
             dropped: QueueDrops::default(),
@@ -140,6 +149,10 @@ impl Workers {
             let Err(chunks) = finished else { return };
             pieces.chunks = chunks;
         }
+        let layout = commitment.layout();
+        if self.may_rebuild_here && layout.block_bytes() <= SHORT_BYTES {
+            return rebuild(&self.mailer, block, &commitment, pieces);
+        }
         let mut queue = self.rebuilds.queue();
         let before = queue.len();
         queue.retain(|&(earlier, ..)| earlier != block && is_awaited(earlier));
@@ -148,13 +161,21 @@ impl Workers {
         drop(queue);
 
         let (rebuilds, mailer) = (self.rebuilds.clone(), self.mailer.clone());
-        self.coding.spawn_fifo(move || {
-            let Some((block, commitment, mut pieces)) = rebuilds.take_next() else { return };
-            match swell_codec::rebuild_from(&commitment, &mut pieces.chunks) {
-                Ok(verdict) => deliver(&mailer, block, verdict, pieces.chunks),
-                Err(error) => tracing::error!(?block, %error, "a rebuild was asked for too early"),
+        let job = move || {
+            if let Some((block, commitment, pieces)) = rebuilds.take_next() {
+                rebuild(&mailer, block, &commitment, pieces);
             }
-        });
+        };
+        if !(swell_codec::is_serial(&layout) && self.rebuilder.spawn(job.clone())) {
+            self.coding.spawn_fifo(job);
+        }
+    }
+}
+
+fn rebuild(mailer: &Mailer, block: BlockId, commitment: &Commitment, mut pieces: Pieces) {
+    match swell_codec::rebuild_from(commitment, &mut pieces.chunks) {
+        Ok(verdict) => deliver(mailer, block, verdict, pieces.chunks),
+        Err(error) => tracing::error!(?block, %error, "a rebuild was asked for too early"),
     }
 }
 
@@ -185,6 +206,8 @@ mod tests {
         let mut workers = Workers::new(mailer, 1).unwrap();
         let (release, released) = std::sync::mpsc::channel::<()>();
         workers.coding.spawn_fifo(move || _ = released.recv());
+        let (_never, stall) = std::sync::mpsc::channel::<()>();
+        workers.rebuilder.spawn(move || _ = stall.recv());
 
         let encoded = swell_codec::encode("a block".into()).unwrap();
         let commitment = encoded.commitment();
