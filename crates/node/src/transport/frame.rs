@@ -8,7 +8,7 @@
 //! | `82 id:u16`, `83 id:u16` | reply: no, yes |
 //! | `84 id:u16 zeros..` | MTU probe `id` |
 //! | `85 second:u32` | confirmation: a [sealed datagram](super::bypass) that asked for one has arrived, in this second |
-//! | `86 second:u32` | one could not be opened, in this second |
+//! | `86 second:u32` | the sender's count of the connection's seconds, unasked |
 //! | `f0` to `f2` | a [`TwinFrame`] |
 //!
 //! A frame with any other first byte is a later release's, and is skipped. So are bytes after a frame's last field.
@@ -64,7 +64,7 @@ pub enum Frame {
         id: u16,
         arrived: bool,
     },
-    /// The second of the sender's clock in which a sealed datagram came, and whether that is a confirmation.
+    /// The sender's count of the connection's seconds, and whether this is a confirmation.
     Clock {
         second: u32,
         confirms: bool,

@@ -68,9 +68,12 @@ impl Transport {
         self.decrypt(now, handle);
         match self.sessions[handle.0].as_mut().filter(|session| session.has_opener(opener)) {
             Some(session) => {
+                let may_answer = matches!(opened, Opened::Question | Opened::Unreadable(_));
                 session.on_opened(now, &mut self.wire, &mut self.inputs, opened);
                 if session.is_overdrawn {
                     self.cut_off(now, handle);
+                } else if may_answer {
+                    self.activate(handle);
                 }
             }
             None => self.wire.counters().dropped.stray += 1,

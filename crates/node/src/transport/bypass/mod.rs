@@ -22,15 +22,16 @@ use self::cipher::{Secret, SendKeys};
 pub use self::opening::{Arrival, Opened, Opener, Openers, open};
 pub use self::sealing::{Batch, Outbox};
 use super::fragments::Fragments;
+use super::frame::Frame;
 use crate::socket::Route;
 
 /// Fewer packets than this at one time go through QUIC, unless a confirmation is still good. They never ask for one.
 const MIN_PACKETS: usize = 8;
 /// A confirmation is good for this long. The next burst after that asks for another.
 const CONFIRMED_FOR: Duration = Duration::from_millis(200);
-/// After this long without one, the two clocks may have parted by 5 s, if one is slewed as fast as chrony does. A burst
-/// could be refused as old, so there is a new trial.
-const CLOCKS_AGREE_FOR: Duration = Duration::from_secs(60);
+/// A peer that has used the bypass is told this node's clock this often, beside some packet. Meanwhile the two part by 3 s,
+/// if one is slewed as fast as chrony does.
+const CLOCK_REFRESH: Duration = Duration::from_secs(36);
 /// A peer whose datagrams do not open is told this node's clock no more often than this.
 const CLOCK_GAP: Duration = Duration::from_millis(500);
 /// A confirmation may take twice the round trip and the first of these, but no longer than the second.
@@ -77,8 +78,8 @@ pub struct Bypass {
     second: u32,
     /// How far the peer's count was ahead of that when it last told it.
     peers_lead: i64,
-    /// When the peer may next be told of datagrams that do not open.
-    tell_clock_at: Time,
+    /// When the peer was last told this node's count.
+    told_at: Option<Time>,
     keys: SendKeys,
     pub outbox: Arc<Outbox>,
     pub opener: Arc<Opener>,
@@ -109,7 +110,7 @@ impl Bypass {
             began_at: now,
             second: 0,
             peers_lead: 0,
-            tell_clock_at: Time::ZERO,
+            told_at: None,
             keys: SendKeys::new(own),
             outbox: Arc::default(),
             opener: Arc::new(Opener::new(handle, peers)),
@@ -132,12 +133,8 @@ impl Bypass {
     /// Chooses the way for so many packets. None may overtake a batch that a helper has yet to send.
     pub fn choose(&mut self, now: Time, packets: usize, rtt: Duration) -> Way {
         let patience = PATIENCE[1].min(PATIENCE[0] + 2 * rtt);
-        match self.state {
-            State::Asking { since, .. } if now - since > patience => self.close(now),
-            State::Confirmed { at } if now - at > CLOCKS_AGREE_FOR => {
-                self.state = State::Closed { trial_at: now };
-            }
-            _ => {}
+        if matches!(self.state, State::Asking { since, .. } if now - since > patience) {
+            self.close(now);
         }
         match self.state {
             _ if self.outbox.is_busy() => Way::Sealed,
@@ -190,13 +187,16 @@ impl Bypass {
         }
     }
 
-    /// Datagrams from the peer's address did not open. Says whether to tell it this node's clock.
-    pub fn on_unreadable(&mut self, now: Time) -> bool {
-        let is_due = now >= self.tell_clock_at;
-        if is_due {
-            self.tell_clock_at = now + CLOCK_GAP;
-        }
-        is_due
+    /// Whether to tell the peer this node's clock, unasked. It may be wrong about that if its datagrams `are_unreadable`.
+    pub fn is_clock_due(&self, now: Time, are_unreadable: bool) -> bool {
+        let gap = if are_unreadable { CLOCK_GAP } else { CLOCK_REFRESH };
+        self.told_at.map_or(are_unreadable, |at| now - at >= gap)
+    }
+
+    /// The frame that tells it.
+    pub fn tell_clock(&mut self, now: Time, confirms: bool) -> Frame {
+        self.told_at = Some(now);
+        Frame::Clock { second: self.advance(now), confirms }
     }
 
     fn on_confirmation(&mut self, now: Time) {

@@ -19,6 +19,9 @@ impl Session {
     /// Sends the protocol's packets that are waiting, or gives them as a batch for the caller to send.
     pub fn send_outgoing(&mut self, now: Now, wire: &mut Wire) -> Option<Batch> {
         let packets = Some(std::mem::take(&mut self.outgoing)).filter(|it| !it.is_empty())?;
+        if self.bypass.as_ref().is_some_and(|bypass| bypass.is_clock_due(now.time, false)) {
+            self.tell_clock(now, wire, false);
+        }
         let way = self.choose_way(now, packets.len());
         if way == Way::Sealed {
             self.probe_path(now, wire);
@@ -103,7 +106,7 @@ impl Session {
             // Anybody could have sent it, so it is no sign of life.
             Opened::Unreadable(datagrams) => {
                 wire.counters().dropped.stray += datagrams as u64;
-                if bypass.on_unreadable(now.time) {
+                if bypass.is_clock_due(now.time, true) {
                     self.tell_clock(now, wire, false);
                 }
                 return;
@@ -112,12 +115,13 @@ impl Session {
         self.heard(now.time);
     }
 
+    /// Queues the frame for the next flush, so that it can share a datagram with an acknowledgement.
     fn tell_clock(&mut self, now: Now, wire: &mut Wire, confirms: bool) {
-        let Some(second) = self.bypass.as_mut().map(|it| it.advance(now.time)) else { return };
-        let frame = Frame::Clock { second, confirms }.encode();
+        let Some(bypass) = &mut self.bypass else { return };
+        let frame = bypass.tell_clock(now.time, confirms).encode();
         let priority = if confirms { Priority::Medium } else { Priority::Low };
         if self.meter.pay(now.time, &mut wire.cap(), frame.len() + FRAMING_BYTES, priority) {
-            self.send_datagram(now, wire, [frame]);
+            self.push(wire, frame);
         }
     }
 }

@@ -271,29 +271,29 @@ fn a_sealed_datagram_is_taken_a_few_seconds_late_and_never_much_later() {
     }
 }
 
+/// Sends a burst and its answer, and lets a second pass. Gives how many packets were sealed, and how many arrived.
+fn round(network: &mut Network, (from, to): (usize, usize), packets: u16) -> (usize, usize) {
+    burst(packets, 8).iter().for_each(|packet| network.send(from, to, packet));
+    network.send(to, from, &chunk(0, 8));
+    network.run(ms(1));
+    let sealed = network.flying_to(address(to, false)).iter().filter(|it| is_sealed(it)).count();
+    network.run(ms(999));
+    (sealed, network.take_heard(to).len())
+}
+
 #[test]
-fn bursts_keep_their_bypass_however_far_the_two_clocks_part() {
-    for ((from, to), is_used) in [((0, 1), true), ((1, 0), true), ((0, 1), false), ((1, 0), false)]
-    {
-        let (mut network, packets) = (confirmed_pair(false), burst(20, 8));
-        let round = |network: &mut Network, packets: &[Packet]| {
-            packets.iter().for_each(|packet| network.send(from, to, packet));
-            network.send(to, from, &packets[0]);
-            network.run(ms(1));
-            let sealed =
-                network.flying_to(address(to, false)).into_iter().filter(|it| is_sealed(it));
-            let sealed = sealed.count();
-            network.run(ms(999));
-            (sealed, network.take_heard(to).len())
-        };
-        // Chrony slews by a twelfth. This is faster, and passes all that a header's byte can tell.
-        for _ in 0..150 {
-            network.lead += ms(2000);
-            let packets = &packets[..if is_used { 20 } else { 1 }];
-            assert_eq!(round(&mut network, packets).1, packets.len());
+fn a_bypass_loses_nothing_while_either_clock_is_slewed_and_is_regained_after_a_leap() {
+    for (way, packets) in [((0, 1), 20), ((1, 0), 20), ((0, 1), 1), ((1, 0), 1)] {
+        let mut network = confirmed_pair(false);
+        (0..2).for_each(|_| _ = round(&mut network, way, 20));
+        // Chrony slews by a twelfth.
+        for _ in 0..180 {
+            network.lead += ms(1000 / 12);
+            assert_eq!(round(&mut network, way, packets).1, usize::from(packets));
         }
-        let rounds = [(); 4].map(|()| round(&mut network, &packets));
-        assert!(rounds.iter().all(|&(_, arrived)| arrived >= 19), "{rounds:?}");
-        assert_eq!(rounds[3], (20, 20));
+        assert_eq!(round(&mut network, way, 20), (20, 20));
+        network.lead += ms(20_000);
+        (0..3).for_each(|_| _ = round(&mut network, way, 20));
+        assert_eq!(round(&mut network, way, 20), (20, 20));
     }
 }
