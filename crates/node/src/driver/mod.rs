@@ -8,6 +8,7 @@ mod clients;
 pub mod crew;
 mod disk;
 mod early;
+mod heap;
 pub mod inbox;
 mod items;
 mod locator;
@@ -101,13 +102,14 @@ impl Driver {
     /// Runs until it is told to stop, or the data directory proves to be another's, which is an error.
     /// It returns once that is free again.
     pub fn run(mut self, mut inbox: Inbox) -> Result<(), OpenError> {
+        heap::ask_for_huge_pages();
         let mut ticker = Ticker::new(&self);
         let mut log = Log::default();
         while !inbox.is_stopping() && self.refusal.is_none() {
             log.intercept();
             let more = self.turn(&mut inbox);
             let tick = ticker.after_turn(&self);
-            self.workers.may_rebuild_here = ticker.has_time();
+            self.workers.is_network_idle = ticker.has_time();
             if !more {
                 ticker.on_slept(self.sleep(&inbox, tick));
             }
@@ -308,6 +310,11 @@ impl Host for Driver {
     fn obey(&mut self, output: Output) -> Option<Input> {
         let answer = self.items.planner.on_output(self.engine.swarm(), &output);
         match output {
+            Output::Live(live::Output::Rebuild(block, commitment, pieces))
+                if self.workers.may_rebuild_here(&commitment) =>
+            {
+                return Workers::rebuild_here(block, &commitment, pieces).map(Input::Live);
+            }
             Output::Live(output) => self.obey_live(output),
             Output::Addresses(output) => self.obey_directory(output),
             Output::Disk(job) => {

@@ -81,7 +81,7 @@ pub struct Workers {
     /// It rebuilds the blocks that need one thread, while it keeps up. A thread of the pool would spin after each.
     rebuilder: Crew,
     /// True while the network thread has time to rebuild short blocks.
-    pub may_rebuild_here: bool,
+    pub is_network_idle: bool,
     rebuilds: Rebuilds,
     pub early: EarlyRebuilds,
     pub dropped: QueueDrops,
@@ -96,7 +96,7 @@ impl Workers {
             mailer,
             coding,
             rebuilder: Crew::new("coding", 1, 3, 1)?,
-            may_rebuild_here: false,
+            is_network_idle: false,
             rebuilds: Rebuilds::default(),
             early: EarlyRebuilds::default(),
             dropped: QueueDrops::default(),
@@ -131,6 +131,19 @@ impl Workers {
         self.early.advance(live, &self.coding);
     }
 
+    /// True if the network thread is to rebuild this block itself.
+    pub fn may_rebuild_here(&self, commitment: &Commitment) -> bool {
+        self.is_network_idle && commitment.layout().block_bytes() <= SHORT_BYTES
+    }
+
+    pub fn rebuild_here(
+        block: BlockId,
+        commitment: &Commitment,
+        mut pieces: Pieces,
+    ) -> Option<Input> {
+        Some(Input::Rebuilt(block, rebuild(block, commitment, &mut pieces)?))
+    }
+
     /// Queues a rebuild, and drops those that are no longer awaited. The protocol bounds the blocks
     /// that it waits for, so a starved pool holds no more chunks than the protocol does.
     pub fn rebuild(
@@ -150,9 +163,6 @@ impl Workers {
             pieces.chunks = chunks;
         }
         let layout = commitment.layout();
-        if self.may_rebuild_here && layout.block_bytes() <= SHORT_BYTES {
-            return rebuild(&self.mailer, block, &commitment, pieces);
-        }
         let mut queue = self.rebuilds.queue();
         let before = queue.len();
         queue.retain(|&(earlier, ..)| earlier != block && is_awaited(earlier));
@@ -162,8 +172,10 @@ impl Workers {
 
         let (rebuilds, mailer) = (self.rebuilds.clone(), self.mailer.clone());
         let job = move || {
-            if let Some((block, commitment, pieces)) = rebuilds.take_next() {
-                rebuild(&mailer, block, &commitment, pieces);
+            if let Some((block, commitment, mut pieces)) = rebuilds.take_next()
+                && let Some(verdict) = rebuild(block, &commitment, &mut pieces)
+            {
+                deliver(&mailer, block, verdict, pieces.chunks);
             }
         };
         if !(swell_codec::is_serial(&layout) && self.rebuilder.spawn(job.clone())) {
@@ -172,11 +184,11 @@ impl Workers {
     }
 }
 
-fn rebuild(mailer: &Mailer, block: BlockId, commitment: &Commitment, mut pieces: Pieces) {
-    match swell_codec::rebuild_from(commitment, &mut pieces.chunks) {
-        Ok(verdict) => deliver(mailer, block, verdict, pieces.chunks),
-        Err(error) => tracing::error!(?block, %error, "a rebuild was asked for too early"),
-    }
+fn rebuild(block: BlockId, commitment: &Commitment, pieces: &mut Pieces) -> Option<Verdict> {
+    let verdict = swell_codec::rebuild_from(commitment, &mut pieces.chunks);
+    verdict
+        .inspect_err(|error| tracing::error!(?block, %error, "a rebuild was asked for too early"))
+        .ok()
 }
 
 /// Gives the protocol the verdict that these chunks have led to.
