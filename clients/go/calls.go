@@ -27,6 +27,11 @@ func (c *Client) SetValidators(ctx context.Context, set ValidatorSet) error {
 	return c.sendJSON(ctx, "/v1/epochs", set)
 }
 
+// ValidatorSets gives up to 64 of the node's validator sets, oldest first, from that of this slot on.
+func (c *Client) ValidatorSets(ctx context.Context, fromSlot uint64) ([]ValidatorSet, error) {
+	return ask[[]ValidatorSet](ctx, c, get("/v1/epochs?from_slot=%d", fromSlot))
+}
+
 // CheckValidator gives [ErrBadRequest] for an entry with which a set would be refused.
 func (c *Client) CheckValidator(ctx context.Context, entry Validator) error {
 	return c.sendJSON(ctx, "/v1/validators/check", entry)

@@ -219,6 +219,8 @@ func TestEveryCallOfTheAPI(t *testing.T) {
 	check(reader.AdvanceSlotIn(ctx, 50, 50))
 	n.expect(bytes.Contains(must(reader.Status(ctx)).JSON, []byte("set of slot 50 is in force")), "a set that the node lacks")
 	check(errors.Join(reader.SetValidators(ctx, set), reader.AdvanceSlot(ctx, 50)))
+	sets := must(reader.ValidatorSets(ctx, 0))
+	n.expect(len(sets) == 2 && sets[1].FirstSlot == 50 && sets[1].Validators[0].Stake == 1<<63, sets)
 	status := must(reader.Status(ctx))
 	n.expect(status.Epoch == 50 && *status.NextTurn == 52 && status.Blocks[0].Root == root, string(status.JSON))
 

@@ -80,6 +80,11 @@ class Swell:
         """Gives the next validator set."""
         self._tell("/v1/epochs", validators)
 
+    def validator_sets(self, from_slot: int | None = None) -> list[ValidatorSet]:
+        """Gives up to 64 sets, oldest first, from that of `from_slot` or of the oldest retained."""
+        query = "" if from_slot is None else f"?from_slot={from_slot}"
+        return cast(list[ValidatorSet], self._ask(f"/v1/epochs{query}"))
+
     def check_validator(self, entry: Validator) -> None:
         """Raises `Refused` for an entry with which a set would be refused."""
         self._tell("/v1/validators/check", entry)

@@ -144,6 +144,8 @@ class Nodes(unittest.TestCase):
         self.assertIn("set of slot 5 is in force", json.dumps(reader.status()))
         reader.set_validators({"first_slot": 5, "seed": "07" * 32, "validators": validators})
         reader.advance_slot(5)
+        self.assertEqual([it["first_slot"] for it in reader.validator_sets()], [0, 5])
+        self.assertEqual(self.typed("ValidatorSet", reader.validator_sets(5)[0])["seed"], "07" * 32)
         status = self.typed("Status", reader.status())
         self.assertEqual([status["epoch"], status["validators"]], [5, 3])
         self.assertEqual(self.typed("Block", status["blocks"][0])["root"], root)

@@ -123,6 +123,8 @@ impl Builder {
         if let Some(mb) = file.cache_mb {
             builder = builder.cache_bytes(u64::from(mb) * 1_000_000);
         }
+        builder.config.trusts_upstreams = file.trust_upstreams.unwrap_or(false);
+        builder.config.keep_slots = file.keep_slots.unwrap_or(0);
         builder.items.compress = file.compress.unwrap_or(builder.items.compress);
         builder.coding_threads = file.coding_threads.unwrap_or(builder.coding_threads);
         builder.tick = file.tick_us.map_or(builder.tick, Duration::from_micros);
@@ -218,9 +220,27 @@ impl Builder {
     /// and checks it as a validator does. One that works is enough. Each must [serve](Self::followers)
     /// this node's key, and may be a follower itself.
     ///
-    /// Tell it of slots, proposers and validator sets as you would a validator. It cannot publish.
+    /// Tell it of slots, proposers and validator sets as you would a validator, or have it
+    /// [trust its upstreams](Self::trust_upstreams). It cannot publish.
     pub fn follow(mut self, upstreams: impl IntoIterator<Item = Upstream>) -> Self {
         self.following.upstreams.extend(upstreams);
+        self
+    }
+
+    /// Lets a follower do without a chain. It takes slots, proposers and validator sets from the signed tips of most
+    /// of its upstreams, or of validators with over a third of the stake. What its own chain tells it overrides them.
+    ///
+    /// It is off by default, since most of the upstreams could then together give it a false set, and blocks of their
+    /// own making. Turn it on where no consensus client runs beside the follower. See journal/tips.md.
+    pub fn trust_upstreams(mut self, trusts: bool) -> Self {
+        self.config.trusts_upstreams = trusts;
+        self
+    }
+
+    /// Has a follower keep, list and serve its blocks for so many slots, and keep those slots' validator sets.
+    /// No peer is told, and any number will do. It keeps them for the network's retention in any case.
+    pub fn keep_slots(mut self, slots: u64) -> Self {
+        self.config.keep_slots = slots;
         self
     }
 
@@ -286,7 +306,7 @@ impl Builder {
 
     fn terms(&self) -> Terms {
         let follower = self.following.upstreams.first().map(|_| self.config.key.public());
-        Terms { calendar: self.config.calendar(), follower }
+        Terms { calendar: self.config.calendar(), follower, keep_slots: self.config.keep_slots }
     }
 
     fn given_slot(&self) -> Slot {

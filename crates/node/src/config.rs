@@ -101,6 +101,12 @@ pub struct ConfigFile {
     /// See [`Builder::follow`](crate::Builder::follow).
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub upstreams: Vec<Upstream>,
+    /// See [`Builder::trust_upstreams`](crate::Builder::trust_upstreams).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trust_upstreams: Option<bool>,
+    /// See [`Builder::keep_slots`](crate::Builder::keep_slots).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub keep_slots: Option<u64>,
     /// See [`Builder::followers`](crate::Builder::followers).
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub followers: Vec<PublicKey>,
@@ -169,6 +175,8 @@ impl ConfigFile {
             coding_threads: None,
             tick_us: None,
             upstreams: Vec::new(),
+            trust_upstreams: None,
+            keep_slots: None,
             followers: Vec::new(),
             other_followers: None,
             guard: None,

@@ -111,7 +111,8 @@ pub fn run(
     reread: impl Fn() -> Result<ConfigFile, FileError>,
 ) -> Result<(), StartError> {
     let Daemon { runtime, mut terminate, mut interrupt, mut hangup, version } = daemon;
-    raise_descriptor_limit();
+    // Every segment stays open, and a follower that keeps more slots may have any number.
+    raise_descriptor_limit(config.keep_slots.map_or(WANTED_DESCRIPTORS, |_| u64::MAX));
     let token = config::read_token(&config.token_file)?;
     let (read_only_token, tls) = (config.read_only_token()?, config.tls()?);
     let mut api = Server::bind(config.api, &token)?;
@@ -211,9 +212,9 @@ fn warn_if_changed(what: &str, has_changed: bool) {
 }
 
 /// If the system refuses, the API makes do with fewer connections.
-fn raise_descriptor_limit() {
+fn raise_descriptor_limit(wanted: u64) {
     let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
-    let wanted = maximum.unwrap_or(u64::MAX).min(WANTED_DESCRIPTORS);
+    let wanted = maximum.unwrap_or(u64::MAX).min(wanted);
     if current.is_some_and(|current| current < wanted) {
         setrlimit(Resource::Nofile, Rlimit { current: Some(wanted), maximum }).ok();
     }

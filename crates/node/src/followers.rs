@@ -87,6 +87,9 @@ pub enum BadFollowing {
          that validator has left, follow with a new key and an empty data directory"
     )]
     InRoster,
+    /// A validator was given a setting that only a follower has.
+    #[error("{0} is for followers, and this node has no `upstreams`; remove it, or name some")]
+    NoFollower(&'static str),
     /// Nobody can have this key.
     #[error("{0} is no Ed25519 key; check its digits")]
     NoKey(PublicKey),

@@ -104,6 +104,8 @@ pub enum Input {
     Grants(signing::GrantNews),
     /// What the shared guard or the operator says.
     Guard(GuardNews),
+    /// For the tips.
+    Tips(crate::tips::Input),
     /// The process is about to end. The driver gives it no block after this.
     Stopping,
 }
@@ -111,6 +113,12 @@ pub enum Input {
 impl From<live::Input> for Input {
     fn from(input: live::Input) -> Self {
         Self::Live(input)
+    }
+}
+
+impl From<crate::tips::Input> for Input {
+    fn from(input: crate::tips::Input) -> Self {
+        Self::Tips(input)
     }
 }
 
@@ -166,6 +174,8 @@ pub enum Output {
     },
     /// A root has its verdict. Clients that wait for it also get a [`Reply`](Self::Reply).
     Answer(Root, Answer),
+    /// From the tips. It comes only at a follower that trusts its upstreams, and at a node that such a one asks.
+    Tips(crate::tips::Output),
     /// Something to tell the chain.
     Event(Event),
 }

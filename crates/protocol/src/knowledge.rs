@@ -11,6 +11,7 @@ use crate::BlockName;
 use crate::custody::{Custody, Lag};
 use crate::live::Live;
 use crate::signing::Signer;
+use crate::tips::Tips;
 
 /// What is wrong with the validator sets and the files, which only the driver sees.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -32,6 +33,7 @@ pub(crate) struct Knowledge<'a> {
     pub live: &'a Live,
     pub custody: &'a Custody,
     pub signer: &'a Signer,
+    pub tips: &'a Tips,
     pub faults: &'a Faults,
     pub is_follower: bool,
 }
@@ -92,14 +94,23 @@ impl<'a> Knowledge<'a> {
     /// How this node's slot, validator set or settings differ from the network's.
     fn disagreement(&self) -> Option<Reason> {
         let (view, members) = (self.custody.view(), self.members());
-        first([
+        let cause = first([
             (self.faults.is_set_disputed, Reason::SetDisputed),
             (members.has_set_ended(members.slot()), Reason::SetEnded),
             (view.rosters.outvoted, Reason::Outvoted),
             (self.lacks_set(members.slot()), Reason::LacksSet),
             (view.rosters.outvoted_on_settings, Reason::OtherSettings),
             (view.is_behind(members), Reason::Behind),
-        ])
+        ]);
+        // Tips would mend these, so a follower that trusts its upstreams names their absence.
+        let needs_tips = self.tips.lacks_tips(self.now, members)
+            || (self.tips.is_unheard()
+                && matches!(cause, Some(Reason::SetEnded | Reason::Outvoted)));
+        match needs_tips {
+            true if self.has_no_upstream() => Some(Reason::NoUpstream),
+            true => Some(Reason::NoTips),
+            false => cause,
+        }
     }
 
     fn disk_fault(&self) -> Option<Reason> {
@@ -150,6 +161,7 @@ impl<'a> Knowledge<'a> {
     pub fn lacks_set(&self, slot: Slot) -> bool {
         let members = self.members();
         self.faults.lacked_slots.iter().any(|slots| slots.contains(&slot))
+            || self.tips.first_lacked_set().is_some_and(|first| first <= slot)
             || members.is_in_unknown_set(slot)
             || (members.epoch_of(slot).is_some() && !members.has_set(slot))
     }

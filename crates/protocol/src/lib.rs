@@ -12,7 +12,7 @@
 //! | [`signing`] | whether a slot may be signed |
 //!
 //! From what those know, it decides its own [readiness](Swarm::readiness) and the [`Reply`] to each client's [`Query`].
-//! Its [`addresses`] say where to dial the peers that have moved.
+//! Its [`addresses`] say where to dial the peers that have moved, and [`tips`] stand in for a follower's chain.
 
 pub mod addresses;
 mod engine;
@@ -20,6 +20,7 @@ mod knowledge;
 mod queries;
 mod query;
 mod swarm;
+pub mod tips;
 
 pub use engine::{Engine, Input, Output};
 pub use knowledge::Faults;

@@ -94,6 +94,12 @@ pub struct Settings {
     /// Follow these nodes, each KEY or KEY@HOST:PORT, and be no validator
     #[arg(long, env = "SWELL_UPSTREAMS", value_name = "LIST", value_delimiter = ',')]
     upstreams: Option<Vec<swell_node::Upstream>>,
+    /// At a follower, take slots, proposers and validator sets from the upstreams, so that it needs no chain
+    #[arg(long, env = "SWELL_TRUST_UPSTREAMS", value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    trust_upstreams: Option<bool>,
+    /// At a follower, keep and serve blocks for so many slots, if that is more than the network retains
+    #[arg(long, env = "SWELL_KEEP_SLOTS", value_name = "N")]
+    keep_slots: Option<u64>,
     /// Serve the followers with these keys
     #[arg(long, env = "SWELL_FOLLOWERS", value_name = "LIST", value_delimiter = ',')]
     followers: Option<Vec<swell_node::PublicKey>>,
@@ -154,6 +160,8 @@ impl Settings {
             coding_threads: self.coding_threads.or(file.coding_threads),
             tick_us: self.tick_us.or(file.tick_us),
             upstreams: self.upstreams.unwrap_or(file.upstreams),
+            trust_upstreams: self.trust_upstreams.or(file.trust_upstreams),
+            keep_slots: self.keep_slots.or(file.keep_slots),
             followers: self.followers.unwrap_or(file.followers),
             other_followers: self.other_followers.or(file.other_followers),
             guard: self.guard.or(file.guard),

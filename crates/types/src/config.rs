@@ -72,6 +72,12 @@ pub struct Config {
     pub withdrawn_sets: Vec<(Slot, u64)>,
     /// The keys of a follower's upstreams. Upstream `i` is `PeerId(i)`. A validator has none.
     pub upstreams: Vec<PublicKey>,
+    /// Whether a follower takes slots, proposers and validator sets from tips.
+    pub trusts_upstreams: bool,
+    /// For how many slots a follower keeps its blocks, if that is more than the retention. No peer is told.
+    pub keep_slots: u64,
+    /// The wall clock at the start. It orders this node's tips after those of its earlier processes.
+    pub started_unix_ms: u64,
     /// The features that it offers and requires on each link, and the name of its build.
     pub hello: crate::wire::Hello,
     /// Seeds every random choice. Peers should not be able to guess it.
@@ -111,6 +117,9 @@ impl Config {
             has_had_peers: false,
             withdrawn_sets: Vec::new(),
             upstreams: Vec::new(),
+            trusts_upstreams: false,
+            keep_slots: 0,
+            started_unix_ms: 0,
             hello: crate::wire::Hello::of_this_build(),
             seed,
         }
@@ -125,6 +134,11 @@ impl Config {
     /// For how long a block is kept, however fast the slots go, if that is promised.
     pub fn retained_for(&self) -> Option<Duration> {
         self.retained_slots.is_none().then_some(RETAINED_FOR)
+    }
+
+    /// The heights for which this node keeps its blocks beyond the retention.
+    pub fn extra_heights(&self) -> u64 {
+        self.keep_slots.saturating_sub(self.calendar().retained())
     }
 
     /// What measures the distance between slots.

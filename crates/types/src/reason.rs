@@ -29,7 +29,7 @@ pub enum Reason {
     #[error(
         "this node's roster differs from that of validators with over a third of the stake, or of \
          all its upstreams; fetch the network's roster and reload, or have the chain give its \
-         validator set"
+         validator set. A follower with no chain needs --trust-upstreams"
     )]
     Outvoted,
     /// The node knows of a validator set that it needs, and does not have it.
@@ -46,7 +46,8 @@ pub enum Reason {
     OtherSettings,
     /// Peers have left this node's slot behind.
     #[error(
-        "this node's slot is far behind its peers'; check its clock, or have its chain tell it the slot"
+        "this node's slot is far behind its peers'; check its clock, or have its chain tell it the \
+         slot. A follower with no chain needs --trust-upstreams"
     )]
     Behind,
     /// Peers have yet to reach this node's slot.
@@ -92,6 +93,12 @@ pub enum Reason {
         "this follower reaches none of its upstreams; check that they run and admit it, with swell doctor"
     )]
     NoUpstream,
+    /// A follower that trusts its upstreams hears too few signers to believe any.
+    #[error(
+        "this follower has no slots or validator sets, since it hears neither most of its upstreams \
+         nor enough validators; check that they run, or have a chain tell it"
+    )]
+    NoTips,
     /// A follower's upstreams answer, and none has caught up.
     #[error("this follower's upstreams have not caught up with the validators; see their status")]
     UpstreamNotReady,

@@ -63,7 +63,9 @@ impl Terms<'_> {
         let is_prolonged = owed.map(|it| it.is_prolonged).max();
         let is_owed = is_prolonged.is_some();
         let horizon = self.horizon(cx, is_owed);
-        if !is_owed && self.is_deleted_and_replayed(cx, slot) {
+        if self.holdings.ledger.is_archived(slot) {
+            false
+        } else if !is_owed && self.is_deleted_and_replayed(cx, slot) {
             true
         } else if !horizon.is_past(slot) || is_prolonged == Some(true) {
             false

@@ -26,7 +26,8 @@ const MAX_TRUSTED: u64 = 32_768;
 
 /// The number of claims at which the ledger is full.
 pub fn claim_room(cx: &Cx) -> usize {
-    MAX_CLAIMS.max(3 * cx.members.max_proposers() * cx.members.calendar().kept() as usize)
+    let heights = cx.members.calendar().kept().saturating_add(cx.config.extra_heights());
+    MAX_CLAIMS.max((heights as usize).saturating_mul(3 * cx.members.max_proposers()))
 }
 
 pub fn supplied_room(cx: &Cx) -> u64 {

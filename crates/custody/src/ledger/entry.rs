@@ -37,7 +37,8 @@ pub struct Lease {
     pub floor: Slot,
     /// By so many slots the retention under which it was saved exceeds the present one.
     pub(super) extra_slots: u64,
-    /// By so many slots an [unknown retention](crate::Promise::may_be_longer) may exceed the present one.
+    /// For so many more slots the claim is kept and served, but not listed to peers or repaired. That is a follower's
+    /// own retention, or what an [unknown one](crate::Promise::may_be_longer) may have promised.
     pub(super) possible_extra_slots: u64,
     /// True if the present retention promises a running time, or one did under which the claim was saved.
     pub(super) is_timed: bool,
@@ -72,7 +73,7 @@ impl Lease {
         Self {
             floor: claim.least_slot(),
             extra_slots: retention.extra_slots(left),
-            possible_extra_slots: 0,
+            possible_extra_slots: claim.header().map_or(0, |_| retention.own_extra_slots),
             is_timed: left.is_timed || !retention.promised().is_zero(),
             is_prolonged,
             claim,
@@ -153,7 +154,7 @@ impl Lease {
         self.claim.slot().map(|slot| slot.saturating_add(extra_slots))
     }
 
-    /// True while an unknown retention may still promise the claim.
+    /// True while an unknown retention, or a follower's own, still keeps the claim.
     pub fn may_be_owed(&self, retention: &Retention) -> bool {
         self.possible_extra_slots > 0
             && !self.is_far

@@ -46,8 +46,8 @@ pub struct Ledger {
     lists: Lists,
     /// Each value of [`Lease::extra_slots`] that a claim has had.
     extra_slots: BTreeSet<u64>,
-    /// The value of [`Lease::possible_extra_slots`], once a claim has had one.
-    possible_extra_slots: u64,
+    /// Each value of [`Lease::possible_extra_slots`] that a claim has had.
+    possible_extra_slots: BTreeSet<u64>,
     /// The lists have what was owed at this time.
     swept_at: Time,
 }
@@ -80,7 +80,7 @@ impl Ledger {
             by_time,
             lists,
             extra_slots: BTreeSet::new(),
-            possible_extra_slots: 0,
+            possible_extra_slots: BTreeSet::new(),
             swept_at,
         }
     }
@@ -159,6 +159,16 @@ impl Ledger {
         self.retention.promised().is_zero() && entry.latest().all(has_expired)
     }
 
+    /// True if a follower's own retention still has this slot, and its archive had begun by then.
+    pub fn is_archived(&self, slot: Slot) -> bool {
+        let Retention { own_extra_slots, .. } = self.retention;
+        let oldest = self.retention.calendar().oldest_for_clients(self.retention.confirmed());
+        let mut earlier = self.in_slots(0..slot.saturating_add(1));
+        own_extra_slots > 0
+            && slot.saturating_add(own_extra_slots) >= oldest
+            && earlier.any(|(_, lease)| lease.claim.header().is_some())
+    }
+
     /// Adds a claim, in place of the one with the same key. It has yet to be saved.
     pub fn claim(&mut self, now: Time, commitment: Commitment, claim: Claim) {
         let mut lease = Lease::new(now, claim, Duration::ZERO, &self.retention);
@@ -187,7 +197,7 @@ impl Ledger {
             }
         }
         self.extra_slots.extend(Some(lease.extra_slots).filter(|&extra| extra > 0));
-        self.possible_extra_slots = self.possible_extra_slots.max(lease.possible_extra_slots);
+        self.possible_extra_slots.extend(Some(lease.possible_extra_slots).filter(|&it| it > 0));
         let (claim, is_far, is_prolonged) = (lease.claim.clone(), lease.is_far, lease.is_prolonged);
         let entry = self.entries.entry(root).or_insert_with(|| {
             Entry::new(commitment, self.tombstones.get(root).and_then(|it| it.is_valid))
@@ -241,7 +251,7 @@ impl Ledger {
         let before = edges(&self.retention);
         self.retention.on_slot(now, slot, supported);
         for (old, new) in before.into_iter().zip(edges(&self.retention)) {
-            let possible = Some(self.possible_extra_slots).filter(|&extra| extra > 0);
+            let possible = self.possible_extra_slots.clone();
             for extra in self.extra_slots.clone().into_iter().chain([0]).chain(possible) {
                 let [old, new] = [old, new].map(|edge| edge.saturating_sub(extra));
                 self.look_at_slots(old.min(new)..old.max(new));

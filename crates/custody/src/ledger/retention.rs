@@ -29,6 +29,8 @@ struct Jump {
 pub struct Retention {
     calendar: Calendar,
     pub(super) follows_clock: bool,
+    /// By so many slots a follower's own retention exceeds the network's. It is promised to nobody.
+    pub(super) own_extra_slots: u64,
     /// The running time for which a block is promised. It is zero if only slots count.
     promised: Duration,
     /// The running time of one retention, with a margin.
@@ -55,6 +57,7 @@ impl Retention {
         Self {
             calendar,
             follows_clock: config.slots_follow_clock,
+            own_extra_slots: calendar.span(config.extra_heights()),
             promised: if counts_time { time } else { Duration::ZERO },
             kept: time + margin,
             margin,

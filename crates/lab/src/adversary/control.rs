@@ -54,7 +54,7 @@ pub(super) fn edit(behaviour: Behaviour, control: &mut Control, role: &Role, rng
             }
             _ => {}
         },
-        Control::Signing { .. } | Control::Addresses { .. } => {}
+        Control::Signing { .. } | Control::Addresses { .. } | Control::Tips { .. } => {}
     }
 }
 

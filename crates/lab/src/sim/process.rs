@@ -194,6 +194,8 @@ impl Process {
             }
             // The planner takes the work on items.
             Output::Live(_) | Output::Expire(_) | Output::Prune(_) => {}
+            // Every simulated follower has a chain.
+            Output::Tips(_) => {}
             Output::Disk(job @ DiskJob::Load(..)) => {
                 self.use_disk(now, Duration::ZERO, Job::Load(job))
             }

@@ -46,6 +46,11 @@ impl Builder {
         crate::advertise::check(&self.advertised)?;
         self.following.check(config.key.public())?;
         if self.following.upstreams.is_empty() {
+            if config.trusts_upstreams || config.keep_slots > 0 {
+                let setting =
+                    if config.trusts_upstreams { "trust_upstreams" } else { "keep_slots" };
+                return Err(crate::BadFollowing::NoFollower(setting).into());
+            }
             self.guards.shared(&self.network())?;
         }
         self.check_sets().map_err(|error| match error {

@@ -40,6 +40,11 @@ impl Builder {
             .map_err(|cause| StartError::Store { path: self.data_dir.clone(), cause })?;
         config.remembered = store.remembered();
         config.has_run = store.was_used();
+        config.started_unix_ms = crate::unix_ms();
+        if (1..calendar.retained()).contains(&config.keep_slots) {
+            let slots = calendar.retained();
+            tracing::warn!(slots, "keep_slots has no effect, since the network retains more");
+        }
         config.upstreams = self.following.upstreams.iter().map(|it| it.key).collect();
         config.last_signed = store.guard().last_slot();
         config.last_recorded = store.guard().last_recorded();
@@ -235,7 +240,7 @@ fn store_options(config: &Config, mut options: Options) -> Options {
     let calendar = config.calendar();
     options.doubted_slots = calendar.span(options.doubted_slots.max(2 * (config.leeway() - 1)));
     options.rounds = config.rounds_per_height.get();
-    options.retained_slots = calendar.span(calendar.retained());
+    options.retained_slots = calendar.span(calendar.retained().max(config.keep_slots));
     options
 }
 

@@ -19,6 +19,7 @@ pub mod sets;
 mod sleep;
 mod snapshot;
 pub mod streams;
+mod tips;
 mod workers;
 
 use std::sync::Arc;
@@ -353,6 +354,7 @@ impl Host for Driver {
                     self.addresses.brief(&mut self.transport);
                 }
             }
+            Output::Tips(output) => self.obey_tips(output),
             Output::Prune(before) => self.addresses.prune(before),
             Output::Reply { id, reply } => self.on_reply(id, reply),
             // Clients get these as replies.

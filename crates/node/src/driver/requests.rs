@@ -36,13 +36,19 @@ impl Driver {
         if let Some(first_slot) = set.filter(|_| slot >= self.chain_slot) {
             self.handle(Input::SetInForce { slot, first_slot });
         }
+        self.handle(swell_protocol::tips::Input::ToldSlot);
         if slot > self.chain_slot || (slot == self.chain_slot && self.first_slot.is_none()) {
             self.chain_slot = slot;
-            self.first_slot.get_or_insert(slot);
-            self.store().note_told(slot);
-            self.disk.write();
-            self.begin_slot(slot);
+            self.begin_told_slot(slot);
         }
+    }
+
+    /// Begins a slot that the chain or tips have told.
+    pub(super) fn begin_told_slot(&mut self, slot: Slot) {
+        self.first_slot.get_or_insert(slot);
+        self.store().note_told(slot);
+        self.disk.write();
+        self.begin_slot(slot);
     }
 
     pub fn set_proposer(&mut self, slot: Slot, key: PublicKey) -> Result<(), Error> {

@@ -45,6 +45,8 @@ pub struct Terms {
     pub calendar: Calendar,
     /// A follower's own key, which no set may have.
     pub follower: Option<PublicKey>,
+    /// A follower's own retention, for whose slots the disk keeps every set.
+    pub keep_slots: u64,
 }
 
 impl Terms {
@@ -65,6 +67,8 @@ pub enum Source {
     Chain,
     /// The operator's file. It may leave out the chain's sets, and run ahead of them.
     Roster,
+    /// The tips of a follower's upstreams. Their sets come in any order.
+    Tips,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -159,7 +163,7 @@ impl Sets {
         needed.into_iter().for_each(|slot| _ = load(slot));
         // The directory may have been copied a moment ago, so those that are about to be used are synced.
         let used = near.iter().filter_map(|slot| sets.get(slot)).map(|set| Arc::new(set.clone()));
-        if let Ok(save) = self.save(used, &[]) {
+        if let Ok(save) = self.save(used, &[], slot) {
             self.on_saved(&save, &save.write(store));
         }
         let others = sets.keys().filter(|slot| self.built.binary_search(slot).is_err()).count();
@@ -331,14 +335,21 @@ impl Sets {
     }
 
     /// What must be written for the disk to have the sets that are `used`, and all that were given.
-    /// Memory has these `epochs`.
+    /// Memory has these `epochs`, during the slot `now`.
     fn save(
         &self,
         used: impl IntoIterator<Item = Arc<ValidatorSet>>,
         epochs: &[Arc<Epoch>],
+        now: Slot,
     ) -> Result<Save, Error> {
         self.check_listed()?;
         let oldest = epochs.first().map_or(0, |epoch| epoch.first_slot());
+        let archived =
+            self.terms.calendar.oldest(self.terms.calendar.before(now, self.terms.keep_slots));
+        let oldest = match self.terms.keep_slots {
+            0 => oldest,
+            _ => oldest.min(self.begun_by(archived).unwrap_or(0)),
+        };
         let mut sets = self.unsaved.clone();
         sets.extend(used.into_iter().map(|set| (set.first_slot, Some(set))));
         sets.retain(|slot, _| self.sequence.get(slot) == Some(&State::Sound));

@@ -117,13 +117,22 @@ impl Workers {
         }
     }
 
-    /// Signs a share, or checks a sum of shares. The protocol has three such jobs at most for each block.
-    pub fn run_bls(&self, job: swell_protocol::live::bls::Job) {
+    /// Runs a job on the coding pool, and gives its outcome to the network thread.
+    pub fn run<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> T + Send + 'static,
+        then: impl FnOnce(&mut super::Driver, T) + Send + 'static,
+    ) {
         let mailer = self.mailer.clone();
         self.coding.spawn_fifo(move || {
-            let done = Input::Bls(Box::new(job.run()));
-            mailer.send_blocking(move |driver| driver.handle(done));
+            let outcome = job();
+            mailer.send_blocking(move |driver| then(driver, outcome));
         });
+    }
+
+    /// Signs a share, or checks a sum of shares. The protocol has three such jobs at most for each block.
+    pub fn run_bls(&self, job: swell_protocol::live::bls::Job) {
+        self.run(move || Input::Bls(Box::new(job.run())), |driver, done| driver.handle(done));
     }
 
     /// Goes on with the rebuilds that have begun before their last chunks.

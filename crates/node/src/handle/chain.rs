@@ -21,6 +21,9 @@ use crate::validators::{BadEpoch, MAX_SLOT, Turns, ValidatorSet};
 /// How long peers may take to name their sets after a start, and how often a call looks.
 const PEERS_WORD: (Duration, Duration) = (Duration::from_secs(5), Duration::from_millis(20));
 
+/// A list of sets has no more. With 10,000 validators each takes megabytes.
+const LISTED_SETS: usize = 64;
+
 impl Node {
     /// Announces the next validator set, best a few slots ahead so that its links are up in time.
     ///
@@ -167,6 +170,27 @@ impl Node {
         .await
     }
 
+    /// The validator sets from that of `from_slot` on, oldest first and 64 at most. Without a slot they begin with the
+    /// oldest that the network retains. A follower that [keeps more slots](crate::Builder::keep_slots) has their sets too.
+    pub async fn validator_sets(
+        &self,
+        from_slot: Option<Slot>,
+    ) -> Result<Vec<ValidatorSet>, Error> {
+        let places = self.ask(move |driver| driver.sets_from(from_slot, LISTED_SETS)).await?;
+        let read = move |store: &Store| {
+            let sets = places.into_iter().filter_map(|(first_slot, used)| match used {
+                Some(set) => Some(Ok(Arc::unwrap_or_clone(set))),
+                None => match sets::read(store.epochs(), first_slot) {
+                    Kept::Intact(set) => Some(Ok(set)),
+                    Kept::Damaged => None,
+                    Kept::Unread(_) => Some(Err(Error::Unreadable)),
+                },
+            });
+            sets.collect()
+        };
+        self.read_disk(&self.0.jobs.reading, read).await?
+    }
+
     /// Reads the set of `slot` from the disk, after it has left memory. As in memory, a set counts only if its
     /// last slot leaves room for no other, or peers have named it.
     pub(crate) async fn stored_set(&self, slot: Slot) -> Result<(ChainId, Arc<Epoch>), Error> {
@@ -198,7 +222,11 @@ impl Node {
         if slot > MAX_SLOT {
             return Err(Error::SlotTooLarge);
         }
-        self.ask(move |driver| driver.set_proposer(slot, key)).await?
+        self.ask(move |driver| {
+            driver.handle(swell_protocol::tips::Input::ToldProposer);
+            driver.set_proposer(slot, key)
+        })
+        .await?
     }
 
     /// Takes an old block from the chain's own store, so that peers can fetch it, and gives its root.

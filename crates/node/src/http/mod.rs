@@ -12,6 +12,7 @@ mod certificates;
 mod connections;
 mod doors;
 mod drain;
+mod epochs;
 mod events;
 mod failure;
 mod feed;
@@ -116,6 +117,7 @@ impl FromRef<Shared> for Node {
         routes::advance_slot,
         routes::set_proposer,
         routes::set_validators,
+        epochs::validator_sets,
         members::check_validator,
         members::set_followers,
         routes::supply,
@@ -298,7 +300,7 @@ fn router(tokens: Tokens) -> Router<Shared> {
         .route("/v1/slots/{slot}/proposer", post(routes::set_proposer))
         .route("/v1/blocks", post(routes::supply).get(feed::feed))
         .route("/v1/known", post(routes::known))
-        .route("/v1/epochs", post(routes::set_validators))
+        .route("/v1/epochs", post(routes::set_validators).get(epochs::validator_sets))
         .route("/v1/validators/check", post(members::check_validator))
         .route("/v1/followers", post(members::set_followers))
         .route("/v1/blocks/{root}", get(routes::block))

@@ -103,7 +103,7 @@ pub fn check_disk(
         findings.require("disk", Err::<(), _>(fault));
     }
     let held = status.map_or(0, |status| status.store.custody_bytes);
-    let custody = roster.map_or(0, custody_bytes);
+    let custody = roster.map_or(0, |it| custody_bytes(it, config.keep_slots.unwrap_or(0)));
     if free + held < custody {
         let found = format!("{} is free, and custody may need {}", size(free), size(custody));
         findings.warn("disk", found, "free some space, or move `data_dir`");
@@ -121,10 +121,10 @@ pub fn check_disk(
 
 /// Every block on disk, if all are of the greatest size. A node keeps the block itself and its
 /// lane's share of the parity, and proofs add 6%. Files are deleted up to 17% late.
-fn custody_bytes(roster: &RosterFile) -> u64 {
+fn custody_bytes(roster: &RosterFile, keep_slots: u64) -> u64 {
     let lanes = roster.epoch_at(Slot::MAX).map_or(1, |epoch| epoch.lanes().count());
     let chunk_bytes = roster.max_block_bytes + roster.max_block_bytes / lanes as u64;
-    let slots = roster.retention() * 116 / 100 + 1;
+    let slots = roster.retention().max(keep_slots).saturating_mul(116) / 100 + 1;
     let proposers = roster.epochs.iter().map(|epoch| {
         let validators = epoch.validators.len() as u64;
         match epoch.proposers_per_slot {
@@ -132,7 +132,7 @@ fn custody_bytes(roster: &RosterFile) -> u64 {
             ProposersPerSlot::Count(count) => validators.min(count.get().into()),
         }
     });
-    (slots * chunk_bytes * 106 / 100).saturating_mul(proposers.max().unwrap_or(1))
+    (slots.saturating_mul(chunk_bytes * 106) / 100).saturating_mul(proposers.max().unwrap_or(1))
 }
 
 /// The free space, and the time for a synced write to a file that has no name.

@@ -4,6 +4,7 @@ use super::addresses::Addresses;
 use super::lookup::Lookup;
 use super::repair::Repair;
 use super::signing::Signing;
+use super::tips::Tips;
 use super::wire_enum;
 
 wire_enum! {
@@ -17,6 +18,8 @@ wire_enum! {
         2 => Signing { message: Signing },
         /// About where a key can be dialled.
         3 => Addresses { message: Addresses },
+        /// About where the chain stands, for followers that no chain tells.
+        4 => Tips { message: Tips },
     }
 }
 
@@ -28,6 +31,7 @@ impl Control {
             Self::Repair { message } => message.price(),
             Self::Signing { message } => message.price(),
             Self::Addresses { message } => message.price(),
+            Self::Tips { message } => message.price(),
         }
     }
 }

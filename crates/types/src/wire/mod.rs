@@ -21,6 +21,7 @@ pub mod repair;
 mod run;
 pub mod signing;
 mod spare;
+pub mod tips;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;

@@ -6,15 +6,30 @@ use swell_types::wire::grants::{
 use swell_types::wire::lookup::*;
 use swell_types::wire::repair::*;
 use swell_types::wire::signing::*;
+use swell_types::wire::tips::{Saying, SetName, Tip, Tips, Turn};
 use swell_types::wire::{Control, List};
 use swell_types::{Header, Receipt, Term};
 
 pub fn examples(header: Header, receipt: &Receipt) -> Vec<(&'static str, Control)> {
-    [lookups(header, receipt), repairs(header), signings(header)].concat()
+    [lookups(header, receipt), repairs(header), signings(header), tips(header)].concat()
 }
 
 fn named<T: Into<Control>>(examples: Vec<(&'static str, T)>) -> Vec<(&'static str, Control)> {
     examples.into_iter().map(|(name, message)| (name, message.into())).collect()
+}
+
+fn tips(Header { proposer: signer, signature, .. }: Header) -> Vec<(&'static str, Control)> {
+    let turns = List(vec![Turn { slot: 300, set: 256, positions: (2..3).into() }]);
+    let fingerprint = [7; 32];
+    let sets = List(vec![SetName { first_slot: 256, fingerprint, copy: [8; 32], bytes: 900 }]);
+    let sayings = [Saying::Slots { slot: Some(300), turns, sets: 9000 }, Saying::Sets { sets }];
+    let tips = List(sayings.map(|saying| Tip { saying, signer, time_ms: 9000, signature }).into());
+    named(vec![
+        ("Tips::Want", Tips::Want { signers: List(vec![signer]) }),
+        ("Tips::Latest", Tips::Latest { tips }),
+        ("Tips::Fetch", Tips::Fetch { fingerprint, offset: 4096 }),
+        ("Tips::Part", Tips::Part { fingerprint, offset: 4096, total: 4098, bytes: "]}".into() }),
+    ])
 }
 
 fn lookups(header: Header, receipt: &Receipt) -> Vec<(&'static str, Control)> {

@@ -150,6 +150,18 @@ impl Driver {
         is_sound.then_some(first_slot)
     }
 
+    /// The first slots of so many sets, from that of a slot on, each with its set if that is in memory.
+    pub fn sets_from(
+        &self,
+        slot: Option<Slot>,
+        count: usize,
+    ) -> Vec<(Slot, Option<Arc<ValidatorSet>>)> {
+        let slot = slot.unwrap_or_else(|| self.swarm().live().members().oldest_slot());
+        let sets = self.sets.sequence.range(self.sets.begun_by(slot).unwrap_or(0)..);
+        let sets = sets.filter(|it| !matches!(it.1, State::Withdrawn { .. })).take(count);
+        sets.map(|(&first_slot, _)| (first_slot, self.addresses.set(first_slot).cloned())).collect()
+    }
+
     /// Refuses a set that this node could not take even if it had room. It changes nothing.
     pub fn check_set(&self, set: &ValidatorSet) -> Result<(), Error> {
         self.sets.terms.check(set)?;
@@ -254,7 +266,7 @@ impl Driver {
     }
 
     fn save_of_sets(&self) -> Result<Save, Error> {
-        self.sets.save(self.addresses.unexpired(), self.addresses.epochs())
+        self.sets.save(self.addresses.unexpired(), self.addresses.epochs(), self.swarm().slot())
     }
 
     /// A start reads only some of the sets that have no retained slot. Peers name those that are still owed,
