@@ -10,6 +10,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use swell_protocol::wire::addresses::KnownRecord;
 use swell_protocol::{BYTES_PER_MBIT, ChainId, Config, Engine, PublicKey, SecretKey, Slot, Swarm};
 use swell_store::{Disk, Options};
 
@@ -39,6 +40,7 @@ type Wrapper = Box<dyn FnOnce(Swarm) -> Box<dyn Engine> + Send>;
 #[must_use]
 pub struct Builder {
     config: Config,
+    chain_name: String,
     /// There is at least one.
     sets: Vec<ValidatorSet>,
     source: Source,
@@ -74,6 +76,7 @@ impl Builder {
     ) -> Self {
         Self {
             config: Config::new(ChainId::named(chain), key, config::random_bytes()),
+            chain_name: chain.into(),
             slot: None,
             sets: vec![validators],
             source: Source::Chain,
@@ -302,6 +305,25 @@ impl Builder {
     ) -> Self {
         self.wrapper = Box::new(wrapper);
         self
+    }
+
+    /// The address records in the data directory. It takes no lock, so the node may be running.
+    pub fn known_addresses(&self) -> Vec<KnownRecord> {
+        self.read_directory(|disk, chain, key| Ok(swell_store::known_addresses(disk, chain, key)))
+            .unwrap_or_default()
+    }
+
+    /// Reads something from the data directory, if there is one.
+    fn read_directory<T: Default>(
+        &self,
+        read: impl FnOnce(&dyn Disk, &ChainId, &SecretKey) -> std::io::Result<T>,
+    ) -> Result<T, StartError> {
+        if !self.data_dir.is_dir() {
+            return Ok(T::default());
+        }
+        swell_store::Directory::new(&self.data_dir)
+            .and_then(|disk| read(&disk, &self.config.chain, &self.config.key))
+            .map_err(|cause| StartError::Store { path: self.data_dir.clone(), cause: cause.into() })
     }
 
     fn terms(&self) -> Terms {

@@ -21,6 +21,7 @@ use swell_protocol::{Config, Epoch, PublicKey, SecretKey, Slot};
 
 use crate::followers::Upstream;
 pub use crate::random::random_bytes;
+use crate::start_error::StartError;
 use crate::validators::{EpochFile, ValidatorSet};
 use crate::{files, permissions};
 
@@ -228,6 +229,14 @@ impl ConfigFile {
     /// Writes the config.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
         write_file(path, &to_toml(path, self)?)
+    }
+}
+
+/// Refuses a name that would let unrelated networks take each other for their own, or that cannot be told from another.
+pub fn check_chain_name(name: &str) -> Result<(), StartError> {
+    match name.is_empty() || name.trim() != name || name.contains(char::is_control) {
+        true => Err(StartError::ChainName(name.into())),
+        false => Ok(()),
     }
 }
 

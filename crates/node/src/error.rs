@@ -61,6 +61,9 @@ pub enum Error {
         "another node with this key is still active, so this one stays a spare; stop that one first"
     )]
     NotPromoted,
+    /// A follower has no key to take over.
+    #[error("this node is a follower, and signs no block; promote a validator's spare")]
+    FollowerNotPromoted,
     /// Too few receipts came in time. The node goes on sending.
     #[error(
         "validators other than this one with over a third of the stake must hold the block, and \

@@ -2,7 +2,8 @@
 //!
 //! Mode 600 does. So do two forms that give a service a file which root owns: an access control list
 //! (ACL) that names the service's user, as systemd's credentials have, and read access for the service's
-//! group, as Kubernetes gives with an `fsGroup`.
+//! group, as Kubernetes gives with an `fsGroup`. On a writable volume, an `fsGroup` also opens the service's own files
+//! to that group at every mount, and marks their folders with the set-group-id bit.
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -13,6 +14,8 @@ use rustix::process::{getegid, geteuid, getgroups};
 
 const ROOT: u32 = 0;
 const GROUP_READS: u32 = 0o040;
+const GROUP_WRITES: u32 = 0o020;
+const SET_GROUP_ID: u32 = 0o2000;
 
 /// The tags of an ACL's entries, from Linux's `posix_acl.h`.
 const NAMED_USER: u16 = 0x02;
@@ -33,23 +36,33 @@ enum Reader {
 pub fn is_private(path: &Path) -> bool {
     // A file that has gone since it was read, as a pipe may, is open to nobody.
     let Ok(file) = fs::metadata(path) else { return true };
-    if file.mode() & 0o077 != GROUP_READS {
+    let has_fs_group =
+        file.mode() & 0o067 == GROUP_READS | GROUP_WRITES && is_in_fs_group(path, &file);
+    if file.mode() & 0o077 != GROUP_READS && !has_fs_group {
         return file.mode() & 0o077 == 0;
     }
     let is_read_only = statvfs(path).is_ok_and(|it| it.f_flag.contains(StatVfsMountFlags::RDONLY));
+    let is_mounted = is_read_only || has_fs_group;
     let is_ours = file.uid() == geteuid().as_raw();
     // With an ACL, the mode's group bits are only a mask for its entries.
     let readers = readers_in_acl(path, file.gid()).unwrap_or(vec![Reader::Group(file.gid())]);
     readers.into_iter().all(|reader| match reader {
         Reader::User(user) => [ROOT, geteuid().as_raw()].contains(&user),
         // An owner that can change the mode has no need of a group.
-        Reader::Group(_) if is_ours && !is_read_only => false,
+        Reader::Group(_) if is_ours && !is_mounted => false,
         Reader::Group(group) if [ROOT, getegid().as_raw()].contains(&group) => true,
         // Elsewhere than on a mounted secret, a further group is one like `users`.
         Reader::Group(group) => {
-            is_read_only && getgroups().is_ok_and(|all| all.iter().any(|it| it.as_raw() == group))
+            is_mounted && getgroups().is_ok_and(|all| all.iter().any(|it| it.as_raw() == group))
         }
     })
+}
+
+/// True if the file's folder gives its group to all new files, and lets that group write.
+fn is_in_fs_group(path: &Path, file: &fs::Metadata) -> bool {
+    let folder = fs::canonicalize(path).ok().and_then(|path| path.parent()?.metadata().ok());
+    let marks = SET_GROUP_ID | GROUP_WRITES;
+    folder.is_some_and(|folder| folder.gid() == file.gid() && folder.mode() & marks == marks)
 }
 
 fn readers_in_acl(path: &Path, owning_group: u32) -> Option<Vec<Reader>> {

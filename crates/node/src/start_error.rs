@@ -26,6 +26,11 @@ pub enum StartError {
         /// The values that it may have.
         range: String,
     },
+    /// The chain's name is most likely a mistake, such as a variable that was not set.
+    #[error(
+        "the chain's name {0:?} is empty, or has a control character or a space at one end; give a name such as \"testnet-1\""
+    )]
+    ChainName(String),
     /// Rounds were asked for where slots follow the clock.
     #[error("a clock cannot begin rounds; remove the genesis time, or rounds_per_height")]
     RoundsByClock,

@@ -7,6 +7,7 @@ use std::io;
 
 use swell_protocol::wire::List;
 use swell_protocol::wire::addresses::KnownRecord;
+use swell_protocol::{ChainId, SecretKey};
 
 use crate::disk::Disk;
 use crate::frame::{Note, Seal};
@@ -20,6 +21,11 @@ const NOTES: [Note; 2] = [
 const MAX_RECORDS: usize = 1 << 16;
 
 type Records = List<KnownRecord, MAX_RECORDS>;
+
+/// The records that a directory has. It takes no lock, so a node may be running.
+pub fn known_addresses(disk: &dyn Disk, chain: &ChainId, key: &SecretKey) -> Vec<KnownRecord> {
+    read(disk, &Seal::new(chain, key))
+}
 
 pub(crate) fn read(disk: &dyn Disk, seal: &Seal) -> Vec<KnownRecord> {
     NOTES.iter().find_map(|note| note.read::<Records>(disk, seal).ok()?).unwrap_or_default().0

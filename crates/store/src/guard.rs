@@ -350,14 +350,17 @@ impl Guard {
         }
     }
 
+    /// The last slot whose root is on record in such a guard.
+    pub(crate) fn peek_last_signed(&self, disk: &dyn Disk) -> io::Result<Option<Slot>> {
+        match disk.open(NAME) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            file => Ok(self.read(&*file?)?.last_signed()),
+        }
+    }
+
     /// The last slot whose root is on record.
     pub fn last_recorded(&self) -> Option<Slot> {
-        let state = self.lock();
-        state
-            .slots
-            .iter()
-            .rfind(|(_, claim)| matches!(claim, Claim::Signed(_)))
-            .map(|(&slot, _)| slot)
+        self.lock().last_signed()
     }
 
     /// The slots that earlier processes have reserved for streams, and in which they have signed no root.

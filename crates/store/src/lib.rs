@@ -54,6 +54,7 @@ mod usage;
 mod volume;
 mod witness;
 
+pub use addresses::known_addresses;
 pub use disk::{Directory, Disk, File, FileId, Lock, Stat};
 pub use epochs::{Epochs, Kept, Marks};
 pub use error::{Fault, OpenError};
@@ -61,5 +62,5 @@ pub use feed::{BadCursor, Cursor, CursorError, FeedEntry, FeedFiles, FeedLog, Fe
 pub use format::FORMAT_VERSION;
 pub use guard::{Guard, GuardError, SecondGuard};
 pub use options::Options;
-pub use store::{Queue, Store, check, epochs, last_slot};
+pub use store::{Queue, Store, check, epochs, last_signed, last_slot};
 pub use usage::Usage;

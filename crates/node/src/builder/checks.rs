@@ -30,6 +30,12 @@ impl Builder {
     /// Makes the checks with which [`start`](Self::start) begins. It changes no file, and uses no network.
     pub fn check(&self) -> Result<(), StartError> {
         let config = &self.config;
+        // A directory belongs to its chain's name, so one that has run cannot be given a better name.
+        if self.chain_name.trim().is_empty()
+            && !self.read_directory(|disk, _, _| disk.list())?.contains(&"identity".into())
+        {
+            return Err(StartError::ChainName(self.chain_name.clone()));
+        }
         check_range("slot duration", config.slot_duration, SLOT_DURATIONS)?;
         check_range("slot", self.given_slot(), 0..=MAX_SLOT)?;
         check_range("tick", self.tick, TICKS)?;

@@ -55,16 +55,22 @@ impl Builder {
     ///
     /// Call it once for a key, and again after etcd has been restored. Never call it at every start, since nodes
     /// with the old id then sign nothing. The key may sign from `floor` on. By default that is above the present
-    /// slot, as the clock, [`slot`](Self::slot) or the data directory shows it.
+    /// slot, as the clock, [`slot`](Self::slot) or the data directory shows it. It refuses a floor that is not above
+    /// every slot that etcd or this host's files show to be signed.
     #[cfg(feature = "etcd")]
     pub fn init_guard(&self, floor: Option<Slot>) -> Result<GuardInit, StartError> {
         let slot_ms = self.config.slot_duration.as_millis().max(1) as u64;
         let present = match self.genesis_unix_ms {
             Some(genesis) => Some(crate::unix_ms().saturating_sub(genesis) / slot_ms),
-            None => self.slot.max(self.last_stored_slot()?),
+            None => self.slot.max(self.read_directory(swell_store::last_slot)?),
         };
         if floor.is_some_and(|floor| floor > crate::MAX_SLOT) {
             return Err(crate::Error::SlotTooLarge.into());
+        }
+        if let Some(floor) = floor
+            && let Some(signed) = self.last_signed()?.filter(|&signed| signed >= floor)
+        {
+            return Err(crate::guards::GuardSetupError::LowFloor(signed).into());
         }
         self.guards.init(&self.network(), floor, (present, self.config.calendar()))
     }
@@ -75,15 +81,15 @@ impl Builder {
         self.guards.read_floor(&self.network())
     }
 
+    /// The last slot that either guard file shows to be signed.
     #[cfg(feature = "etcd")]
-    fn last_stored_slot(&self) -> Result<Option<Slot>, StartError> {
-        let read = || {
-            let disk = swell_store::Directory::new(&self.data_dir)?;
-            swell_store::last_slot(&disk, &self.config.chain, &self.config.key)
-        };
-        let found = if self.data_dir.is_dir() { read() } else { Ok(None) };
-        found
-            .map_err(|cause| StartError::Store { path: self.data_dir.clone(), cause: cause.into() })
+    fn last_signed(&self) -> Result<Option<Slot>, StartError> {
+        let first = self.read_directory(swell_store::last_signed)?;
+        let Some(path) = self.guards.second_path(&self.network()) else { return Ok(first) };
+        match swell_store::SecondGuard::last_signed(&path, &self.config.chain, &self.config.key) {
+            Ok(second) => Ok(first.max(second)),
+            Err(cause) => Err(StartError::Store { path, cause: cause.into() }),
+        }
     }
 
     pub(super) fn network(&self) -> Network {

@@ -71,6 +71,9 @@ pub enum GuardSetupError {
          the key may have signed"
     )]
     UnknownSlot,
+    /// A floor would let the key sign a slot again.
+    #[error("this key has signed slot {0}; give a --floor above that, or none")]
+    LowFloor(Slot),
     /// The guard does not answer, or is not the key's.
     #[error(transparent)]
     Fault(#[from] GuardFault),
@@ -120,13 +123,12 @@ impl GuardSettings {
     /// Where the second guard file is to be. A shared guard needs none.
     pub fn second_file(&self, network: &Network) -> Option<PathBuf> {
         let is_needed = matches!(self.kind(), GuardKind::Peers | GuardKind::Local);
-        let key = &network.key[..8];
-        Some(
-            self.folder
-                .as_ref()
-                .filter(|_| is_needed)?
-                .join(format!("signed-{key}-{}", network.id)),
-        )
+        self.second_path(network).filter(|_| is_needed)
+    }
+
+    /// Where that file is, if the key has ever run with no shared guard.
+    pub fn second_path(&self, network: &Network) -> Option<PathBuf> {
+        Some(self.folder.as_ref()?.join(format!("signed-{}-{}", &network.key[..8], network.id)))
     }
 
     /// Opens the second file, or starts to poll the shared guard. A follower signs no header, and has neither.

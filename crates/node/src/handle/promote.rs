@@ -18,8 +18,11 @@ impl Node {
     ///
     /// The node then signs as a new host does, once its peers have granted it the key, which takes up to 22 s. It
     /// fails if the spare still hears the active process, or if that has the shared guard's lease. On an active
-    /// node it says that the key has no other process any more.
+    /// node it says that the key has no other process any more. It fails on a follower.
     pub async fn promote(&self) -> Result<SigningStatus, Error> {
+        if self.ask(|driver| driver.swarm().is_follower()).await? {
+            return Err(Error::FollowerNotPromoted);
+        }
         let promote = |driver: &mut Driver| {
             if driver.swarm().hindrance() != Some(Hindrance::Standby) {
                 driver.handle(Input::Guard(GuardNews::Promote));

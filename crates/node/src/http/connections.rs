@@ -78,6 +78,14 @@ const TRUSTED_IDLE: Duration = Duration::from_secs(11 * 60);
 /// How often a client whose request waits is looked for.
 const LOOK: Duration = Duration::from_secs(2);
 
+/// A client that has closed its sending side may be waiting for its answer, or may have gone. Its request is
+/// cancelled after this long. One with no token never waits for the node, and has until [`STALL`].
+const HALF_CLOSE_GRACE: Duration = Duration::from_secs(1);
+
+/// hyper can see the end of the stream just before the handler takes the last of a body. After this long, the body
+/// counts as cut short.
+const BODY_GRACE: Duration = Duration::from_millis(10);
+
 /// How often the kernel is asked how far a remote client has come, while a write is blocked.
 const DELIVERY_LOOK: Duration = Duration::from_millis(500);
 
@@ -131,6 +139,8 @@ struct Activity {
     has_slow_answer: bool,
     /// Whether its last request has a body. If not, whatever is unread was sent ahead.
     has_body: bool,
+    /// Follows that body.
+    upload: Watch,
     /// True if its last request was answered before all of it had been read.
     has_unread_body: bool,
     /// When it was accepted, or last took some of an answer. Bytes that it sends do not count, or a
@@ -236,6 +246,16 @@ impl Connection {
         self.access().is_some()
     }
 
+    /// How long its request may go on once nothing more can be read.
+    fn half_close_grace(&self) -> Duration {
+        let activity = locked(&self.activity);
+        match activity.access {
+            _ if activity.has_body && !activity.upload.has_ended() => BODY_GRACE,
+            Some(_) => HALF_CLOSE_GRACE,
+            None => STALL,
+        }
+    }
+
     fn is_streaming(&self) -> bool {
         locked(&self.activity).is_streaming
     }
@@ -295,7 +315,7 @@ impl Connection {
             if !(activity.is_waiting || activity.has_slow_answer || activity.is_streaming) {
                 continue;
             }
-            if stream.has_hung_up() {
+            if stream.has_hung_up() && activity.active_at.elapsed() >= HALF_CLOSE_GRACE {
                 return;
             }
             let is_far_ahead = !activity.has_body
@@ -471,8 +491,11 @@ async fn converse(
         let must_wait =
             connection.requests.fetch_add(1, Ordering::Relaxed) > 0 && !connection.is_trusted();
         let (has_body, connection) = (!request.body().is_end_stream(), &connection);
-        locked(&connection.activity).has_body = has_body;
         let (upload, answers) = (Watch::default(), answers.clone());
+        {
+            let mut activity = locked(&connection.activity);
+            (activity.has_body, activity.upload) = (has_body, upload.clone());
+        }
         let answer = router.call(request.map(|body| upload.clone().follow(body)));
         async move {
             if must_wait {

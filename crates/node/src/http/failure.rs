@@ -87,7 +87,9 @@ impl From<Error> for Failure {
                 let Self(status, problem) = Self::unavailable("guard_unavailable", reason);
                 return Self(status, Problem { message: error.to_string(), ..problem });
             }
-            Error::NotPromoted => (StatusCode::CONFLICT, "not_promoted"),
+            Error::NotPromoted | Error::FollowerNotPromoted => {
+                (StatusCode::CONFLICT, "not_promoted")
+            }
             Error::Refused(CatchingUp) | Error::NotAhead(AheadError::LacksSet(_)) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "catching_up")
             }

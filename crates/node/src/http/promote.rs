@@ -17,7 +17,7 @@ use crate::status::SigningStatus;
     path = "/v1/promote",
     responses(
         (status = 200, body = SigningStatus),
-        (status = 409, body = Problem, description = "The active node is still running"),
+        (status = 409, body = Problem, description = "The active node is still running, or this is a follower"),
     )
 )]
 pub async fn promote(node: State<Node>) -> Result<Json<SigningStatus>, Failure> {

@@ -52,6 +52,12 @@ impl SecondGuard {
         }
     }
 
+    /// The last slot whose root is in the file at this path. It takes no lock, so a node may be running.
+    pub fn last_signed(path: &Path, chain: &ChainId, key: &SecretKey) -> io::Result<Option<Slot>> {
+        let guard = Guard::new(Seal::new(chain, key), Options::default());
+        if path.exists() { guard.peek_last_signed(&OneFile::at(path)?) } else { Ok(None) }
+    }
+
     /// Where it is.
     pub fn path(&self) -> &Path {
         &self.place.path

@@ -45,6 +45,11 @@ pub(super) enum Claim {
 }
 
 impl State {
+    /// The last slot whose root is on record.
+    pub fn last_signed(&self) -> Option<Slot> {
+        self.slots.iter().rfind(|(_, claim)| matches!(claim, Claim::Signed(_))).map(|it| *it.0)
+    }
+
     /// The listed slots that must make room for `slot`, which are those farthest from it. Reservations `within` so
     /// many slots may still be in use, as by a stream, and so have room of their own.
     pub fn displaced_by(&self, slot: Slot, within: u64) -> Vec<Slot> {

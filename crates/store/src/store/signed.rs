@@ -18,6 +18,11 @@ pub fn last_slot(disk: &dyn Disk, chain: &ChainId, key: &SecretKey) -> io::Resul
     Ok(told.max(Guard::new(seal, Options::default()).peek_last_slot(disk)?))
 }
 
+/// The last slot whose root that directory has on record as signed.
+pub fn last_signed(disk: &dyn Disk, chain: &ChainId, key: &SecretKey) -> io::Result<Option<Slot>> {
+    Guard::new(Seal::new(chain, key), Options::default()).peek_last_signed(disk)
+}
+
 impl Store {
     /// The shared guard through which this directory last signed, and the first slot that it did so for.
     pub fn first_guarded(&self) -> Option<(GuardId, Slot)> {

@@ -3,6 +3,7 @@
 //! It is safe beside a running node. It takes no lock, writes nothing in the data directory, asks
 //! the API only for the status, and never shows the validator's key to a peer.
 
+mod addresses;
 mod guard;
 mod host;
 mod link;
@@ -151,7 +152,9 @@ fn examine(findings: &mut Findings, config: &ConfigFile) {
         findings.fail("config", "`api_tls` has the port of `api`", "give it another");
     }
     let running = ask_status(config, key);
-    let status = running.as_ref().ok().and_then(Option::as_ref);
+    let node = running.as_ref().ok().and_then(Option::as_ref);
+    let status = node.map(|node| &node.status);
+    let records = addresses::Records::of(builder.as_ref());
 
     let slot = status.map(|status| status.swarm.slot);
     let slot = slot.or(roster.as_ref().and_then(slot_now)).unwrap_or(Slot::MAX);
@@ -210,34 +213,51 @@ fn examine(findings: &mut Findings, config: &ConfigFile) {
         link::check(findings, status);
     }
     if let Some(builder) = builder.filter(|_| config.upstreams.is_empty()) {
-        guard::check(findings, config, &builder, status);
+        guard::check(
+            findings,
+            config,
+            &builder,
+            status.filter(|_| node.is_some_and(|it| it.has_guards)),
+        );
     }
     host::check_clock(findings, roster.as_ref(), status);
     host::check_disk(findings, config, roster.as_ref(), status);
     host::check_buffers(findings);
     if let Some(roster) = roster.as_ref().filter(|_| !config.upstreams.is_empty()) {
-        peers::check_upstreams(findings, config, roster, status);
+        peers::check_upstreams(findings, config, roster, status, &records);
     } else if let Some(roster) = &roster {
         let others =
             epoch_at(roster, slot).validators.iter().filter(|other| Some(other.key) != key);
-        peers::check(findings, config, roster, others.collect());
-        if let Some(own) = own.filter(|_| status.is_some()) {
-            peers::check_own_address(findings, roster, own);
-        }
+        peers::check(findings, config, roster, others.collect(), &records);
+    }
+    if let Some((roster, key)) = roster.as_ref().zip(key) {
+        addresses::check(findings, config, roster, (key, own), status);
     }
 }
 
+/// A node that answers at the config's API.
+struct Running {
+    status: Status,
+    /// False for a release whose status says nothing of its guards.
+    has_guards: bool,
+}
+
 /// The status of the node at the config's API, if one answers; or the secret in which that differs from the config.
-fn ask_status(config: &ConfigFile, key: Option<PublicKey>) -> Result<Option<Status>, &'static str> {
+fn ask_status(
+    config: &ConfigFile,
+    key: Option<PublicKey>,
+) -> Result<Option<Running>, &'static str> {
     let Ok(reply) = Client::of(config).and_then(|client| client.get("/v1/status")) else {
         return Ok(None);
     };
     if reply.as_ref().is_err_and(|problem| problem.error == "unauthorized") {
         return Err("token");
     }
+    let json = reply.as_ref().ok().and_then(|it| serde_json::from_slice(it).ok());
+    let has_guards = json.is_some_and(|it: serde_json::Value| it.get("signing").is_some());
     match status_of(reply).ok() {
         Some(status) if key.is_some_and(|key| key != status.swarm.key) => Err("key"),
-        status => Ok(status),
+        status => Ok(status.map(|status| Running { status, has_guards })),
     }
 }
 
@@ -288,9 +308,13 @@ fn check_entry<'a>(
     let place = entry.address.as_deref().unwrap_or("no address, so it only dials out");
     findings.ok("key", format!("{key:.12} is private, and in the roster{when}: {place}"));
 
-    let (listen, address) = (config.listen, entry.address.as_deref());
+    let (says, address) = match config.advertise.first() {
+        Some(first) => ("`advertise` begins with", Some(first.as_str())),
+        None => ("the roster says", entry.address.as_deref()),
+    };
+    let (listen, place) = (config.listen, address.unwrap_or(place));
     let literal = address.and_then(|address| address.parse::<SocketAddr>().ok());
-    let found = format!("the roster says {place}, and the node listens on {listen}");
+    let found = format!("{says} {place}, and the node listens on {listen}");
     let out_of_reach = literal.is_some_and(|address| {
         (address.is_ipv6() && listen.is_ipv4())
             || (listen.ip().is_loopback() && address.ip() != listen.ip())

@@ -6,9 +6,10 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use swell_node::{ConfigFile, Probed, RosterFile, Status, Upstream, probe};
-use swell_protocol::{ChainId, Validator};
+use swell_protocol::{ChainId, PublicKey, Validator};
 
 use super::Findings;
+use super::addresses::Records;
 
 /// A dead peer takes 8 s, so a thousand validators with a third dead take about 25.
 const PROBES_AT_ONCE: usize = 128;
@@ -23,7 +24,7 @@ const EXAMPLES: usize = 3;
 const FEW: &str = "nothing, unless their number grows; compare fingerprints to be sure";
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Trouble {
+pub enum Trouble {
     Unresolved,
     NeedsIpv6,
     NoRoute,
@@ -36,7 +37,7 @@ enum Trouble {
 
 impl Trouble {
     /// What was found, and the fix.
-    fn words(self) -> (&'static str, &'static str) {
+    pub fn words(self) -> (&'static str, &'static str) {
         match self {
             Self::Unresolved => ("the name does not resolve", "check DNS here, and the roster"),
             Self::NeedsIpv6 => {
@@ -66,6 +67,7 @@ pub fn check_upstreams(
     config: &ConfigFile,
     roster: &RosterFile,
     status: Option<&Status>,
+    records: &Records,
 ) {
     let entry =
         |key| roster.epochs.iter().rev().flat_map(|it| &it.validators).find(|it| it.key == key);
@@ -80,10 +82,9 @@ pub fn check_upstreams(
             findings.error(level, "peers", swell_node::BadFollowing::NoAddress(key));
             continue;
         }
-        let peer =
-            Validator { key, address, stake: 0, up_mbps: None, down_mbps: None, region: None };
+        let addresses = records.addresses(key, address.as_deref());
         let is_served = status.and_then(|it| Some(it.swarm.upstreams.get(at)?.rtt_ms.is_some()));
-        match reach(&ChainId::named(&roster.chain), &peer, config.listen.is_ipv6()) {
+        match reach(&ChainId::named(&roster.chain), key, &addresses, config.listen.is_ipv6()) {
             Ok(_) if is_served == Some(false) => {
                 let found = format!("the upstream {key:.12} answers, and does not serve this node");
                 findings.warn("peers", found, "have its operator add this key to `followers`");
@@ -102,15 +103,20 @@ pub fn check(
     config: &ConfigFile,
     roster: &RosterFile,
     others: Vec<&Validator>,
+    records: &Records,
 ) {
     let (chain, total) = (ChainId::named(&roster.chain), others.len());
     let listed: Vec<_> = others.into_iter().filter(|other| other.address.is_some()).collect();
     let (mut times, mut troubles) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-    for (peer, outcome) in in_parallel(&listed, |peer| reach(&chain, peer, config.listen.is_ipv6()))
-    {
+    let addresses = |peer: &Validator| records.addresses(peer.key, peer.address.as_deref());
+    let attempt =
+        |peer: &Validator| reach(&chain, peer.key, &addresses(peer), config.listen.is_ipv6());
+    for (peer, outcome) in in_parallel(&listed, attempt) {
         match outcome {
             Ok(time) => times.push(time),
-            Err(trouble) => troubles.entry(trouble).or_default().extend(peer.address.as_deref()),
+            Err(trouble) => {
+                troubles.entry(trouble).or_default().extend(addresses(peer).into_iter().next())
+            }
         }
     }
     times.sort_unstable();
@@ -204,28 +210,14 @@ pub fn check_rosters(findings: &mut Findings, status: &Status) {
     }
 }
 
-/// Whether the roster's address for this validator leads to its running node.
-pub fn check_own_address(findings: &mut Findings, roster: &RosterFile, own: &Validator) {
-    let Some(address) = &own.address else { return };
-    match reach(&ChainId::named(&roster.chain), own, true) {
-        Ok(_) => findings.ok("address", format!("{address} leads to this node, from this host")),
-        Err(Trouble::OtherVersion) => findings.warn(
-            "address",
-            format!("{address} leads to a node with another wire version than this program's"),
-            "if this is an upgrade, run swell doctor again after the restart",
-        ),
-        Err(trouble) => findings.warn(
-            "address",
-            format!("{address} does not lead to this node: {}", trouble.words().0),
-            "forward the UDP port, or take the address out of the entry; \
-             some routers fail this from inside only, so ask a peer to run swell doctor",
-        ),
-    }
-}
-
 /// Tries each of a peer's addresses, as the node does, until one is right.
-fn reach(chain: &ChainId, peer: &Validator, has_ipv6: bool) -> Result<Duration, Trouble> {
-    let addresses = peer.address.iter().flat_map(|name| name.to_socket_addrs()).flatten();
+pub fn reach(
+    chain: &ChainId,
+    expected: PublicKey,
+    addresses: &[String],
+    has_ipv6: bool,
+) -> Result<Duration, Trouble> {
+    let addresses = addresses.iter().flat_map(|name| name.to_socket_addrs()).flatten();
     let attempt = |address: SocketAddr| {
         if address.is_ipv6() && !has_ipv6 {
             return Err(Trouble::NeedsIpv6);
@@ -233,7 +225,7 @@ fn reach(chain: &ChainId, peer: &Validator, has_ipv6: bool) -> Result<Duration, 
         let answer =
             (0..TRIES).map(|_| probe(chain, address)).find(|it| !matches!(it, Ok(Probed::Silent)));
         match answer.unwrap_or(Ok(Probed::Silent)).map_err(|_| Trouble::NoRoute)? {
-            Probed::Node(key, time) if key == peer.key => Ok(time),
+            Probed::Node(key, time) if key == expected => Ok(time),
             Probed::Node(..) => Err(Trouble::OtherKey),
             Probed::Foreign => Err(Trouble::Foreign),
             Probed::OtherVersion => Err(Trouble::OtherVersion),

@@ -77,6 +77,7 @@ pub struct Chain {
 impl Chain {
     /// The roster of a network that begins now.
     pub fn roster(&self, validators: Entries) -> Result<RosterFile> {
+        swell_node::config::check_chain_name(&self.chain)?;
         let has_rounds = self.rounds_per_height.is_some();
         let epoch = EpochFile {
             first_slot: 0,

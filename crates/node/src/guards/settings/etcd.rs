@@ -42,7 +42,10 @@ impl GuardSettings {
         let (floor, has_replaced) = block_on(async {
             let survey = etcd.survey().await?;
             let floor = match (floor, present) {
-                (Some(floor), _) => floor,
+                (Some(floor), _) => match survey.last_claim.filter(|&signed| signed >= floor) {
+                    Some(signed) => return Err(GuardSetupError::LowFloor(signed)),
+                    None => floor,
+                },
                 // The first guarded process asks its peers what the key has signed. It refuses that too.
                 (None, _) if survey.floor.is_none() && !path.exists() => {
                     present.map_or(0, |slot| slot + 1)

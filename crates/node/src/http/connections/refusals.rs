@@ -1,18 +1,20 @@
 //! Refusals of requests that have not been read to their end.
 //!
 //! hyper ends such a connection without saying so in the answer. And it answers a head that it cannot parse
-//! by itself, with no body.
+//! by itself, with no body. It also drops a request whose client has closed its sending side, as `nc -N` does.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use axum::http::StatusCode;
 use bytes::{Buf, Bytes};
 use hyper::body::{Body, Frame, SizeHint};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::{Instant, Sleep, sleep};
 
 use super::{Connection, MAX_HEAD_BYTES};
 use crate::http::locked;
@@ -66,12 +68,24 @@ pub struct Explaining<S> {
     /// How many requests had been answered in full at the last flush.
     flushed: usize,
     unwritten: Bytes,
+    /// When the stream ended, and a timer until which that is kept from hyper, so that it goes on with its answer.
+    grace: Option<(Instant, Pin<Box<Sleep>>)>,
 }
 
 impl<S: AsyncWrite + Unpin> Explaining<S> {
     pub fn new(socket: S, connection: Arc<Connection>) -> (Self, Watch) {
         let (answers, unwritten) = (Watch::default(), Bytes::new());
-        (Self { socket, connection, answers: answers.clone(), flushed: 0, unwritten }, answers)
+        (
+            Self {
+                socket,
+                connection,
+                answers: answers.clone(),
+                flushed: 0,
+                unwritten,
+                grace: None,
+            },
+            answers,
+        )
     }
 
     fn requests(&self) -> usize {
@@ -93,13 +107,30 @@ fn explain(head: &[u8]) -> Option<Bytes> {
     Some(format!("HTTP/1.1 {status}\r\n{headers}: {}\r\n\r\n{body}", body.len()).into())
 }
 
-impl<S: AsyncRead + Unpin> AsyncRead for Explaining<S> {
+impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for Explaining<S> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_read(context, buffer)
+        let before = buffer.filled().len();
+        let outcome = ready!(Pin::new(&mut self.socket).poll_read(context, buffer));
+        // Under TLS, an end that the client has not announced is an error.
+        let has_ended = match &outcome {
+            Ok(()) => buffer.filled().len() == before && buffer.remaining() > 0,
+            Err(error) => error.kind() == io::ErrorKind::UnexpectedEof,
+        };
+        if has_ended && self.flushed < self.requests() {
+            let (ended_at, timer) = self
+                .grace
+                .take()
+                .unwrap_or_else(|| (Instant::now(), Box::pin(sleep(Duration::ZERO))));
+            let until = ended_at + self.connection.half_close_grace();
+            let (_, timer) = self.grace.insert((ended_at, timer));
+            timer.as_mut().reset(until);
+            ready!(timer.as_mut().poll(context));
+        }
+        Poll::Ready(outcome)
     }
 }
 
@@ -136,6 +167,9 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Explaining<S> {
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         if Arc::strong_count(&self.answers.0) <= 2 {
             self.flushed = self.requests();
+            if self.grace.take().is_some() {
+                context.waker().wake_by_ref();
+            }
         }
         let Self { socket, unwritten, .. } = &mut *self;
         while !unwritten.is_empty() {

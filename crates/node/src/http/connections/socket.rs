@@ -36,6 +36,7 @@ impl Socket {
             is_waiting: false,
             has_slow_answer: false,
             has_body: false,
+            upload: Default::default(),
             has_unread_body: false,
             undelivered: None,
             active_at: Instant::now(),
