@@ -173,8 +173,8 @@ impl Driver {
                 }
             }
             Output::LookUp(asked, subject) => self.look_up(asked, subject),
+            Output::Publish(records) => self.transport.records.replace(&records),
             Output::Save(records) => {
-                self.transport.records.replace(&records);
                 self.addresses.set_proven(&records, &mut self.transport);
                 self.store().note_addresses(records);
                 self.disk.write();

@@ -113,10 +113,10 @@ impl Book {
     }
 
     pub fn sweep(&mut self, is_needed: impl Fn(&PublicKey) -> bool) {
-        let before = self.entries.len();
+        // Which of them are for the disk depends on the validator sets too.
+        self.is_unsaved |= !self.entries.is_empty();
         self.entries.retain(|key, _| is_needed(key));
         self.deferred.retain(|key, _| is_needed(key));
-        self.is_unsaved |= self.entries.len() < before;
         self.swept.iter_mut().for_each(|(_, left)| *left = self.entries.len());
     }
 

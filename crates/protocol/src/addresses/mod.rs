@@ -24,6 +24,8 @@ mod neighbour;
 mod own;
 mod probes;
 mod search;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
@@ -71,8 +73,10 @@ pub enum Output {
     Dial(PeerId, PublicKey),
     /// Ask the first of these validators, with which this follower has no link, for the record of the second key.
     LookUp(PublicKey, PublicKey),
-    /// These are now all the records, this node's own included. Keep them for the next process, and give those that
-    /// [may be passed on](KnownRecord::may_pass_on) to strangers who look them up.
+    /// These are now all the records. Give those that [may be passed on](KnownRecord::may_pass_on) to strangers who
+    /// look them up.
+    Publish(Vec<KnownRecord>),
+    /// Keep these for the next process: the records of the keys that it may dial, and its own.
     Save(Vec<KnownRecord>),
 }
 
@@ -131,6 +135,8 @@ pub struct Directory {
     searches: Searches,
     /// One for each link.
     neighbours: BTreeMap<PeerId, Neighbour>,
+    /// What the disk has been given. Followers come and go, and must cause no writes.
+    saved: Vec<KnownRecord>,
     events: AddressEvents,
     actions: VecDeque<Action>,
 }
@@ -179,6 +185,7 @@ impl Directory {
             probes: Probes::default(),
             searches: Searches::new(&config.seed),
             neighbours: BTreeMap::new(),
+            saved: Vec::new(),
             events: AddressEvents::default(),
             actions: VecDeque::new(),
             config,
@@ -195,6 +202,7 @@ impl Directory {
             }
             Input::Policy(policy) => self.policy = policy,
             Input::Restored(records) => {
+                self.saved.clone_from(&records);
                 for known in records {
                     match known.record.key() == members.key() {
                         true => self.own.on_copy(known.record),
@@ -251,8 +259,8 @@ impl Directory {
     }
 
     /// Saves what has changed, since the process is about to end.
-    pub fn on_stopping(&mut self) {
-        self.save(Time::NEVER);
+    pub fn on_stopping(&mut self, members: &Membership) {
+        self.save(Time::NEVER, members);
     }
 
     fn on_message(&mut self, now: Time, members: &Membership, peer: PeerId, message: &Addresses) {
@@ -334,7 +342,9 @@ impl Directory {
         for (peer, message) in self.searches.ask(now, members, &self.book, &mut self.neighbours) {
             self.send(peer, message);
         }
-        self.look_up(now, members);
+        if !self.config.upstreams.is_empty() {
+            self.tend_follower(now, members);
+        }
         if self.book.is_sweep_due(now) {
             let linked = BTreeSet::from_iter(self.neighbours.values().map(|it| it.key));
             let upstreams = &self.config.upstreams;
@@ -343,7 +353,7 @@ impl Directory {
             });
             self.probes.sweep(now, &self.book);
         }
-        self.save(now);
+        self.save(now, members);
     }
 
     /// A silent link is given up at once if one of its ends has moved. It would otherwise last for two slots.
@@ -364,11 +374,16 @@ impl Directory {
         });
     }
 
-    /// Tries the unproven addresses of lost keys, and of neighbours whose records cannot be passed on yet.
+    /// Tries the unproven addresses of lost keys, and of neighbours whose records cannot be passed on yet. A follower
+    /// that has lost all its upstreams also tries those of the validators that it could ask.
     fn probe(&mut self, now: Time) {
         let lost = self.searches.lost().filter_map(|key| self.book.get(key));
-        let linked = self.neighbours.values().filter_map(|it| self.book.get(&it.key));
-        for known in lost.chain(linked.filter(|it| !it.may_pass_on())) {
+        // Any stranger can be a follower, and must not spend a network's ration.
+        let linked = self.neighbours.iter().filter(|(peer, _)| FollowerId::of(**peer).is_none());
+        let linked = linked.filter_map(|(_, it)| self.book.get(&it.key));
+        let is_stranded = self.searches.lost().next().is_some() && self.is_cut_off();
+        let others = self.book.records().take_while(|_| is_stranded);
+        for known in lost.chain(linked.chain(others).filter(|it| !it.may_pass_on())) {
             let key = known.record.key();
             for address in known.unproven().filter(|&it| self.policy.allows(it)) {
                 if self.probes.try_start(now, key, address) {
@@ -390,22 +405,36 @@ impl Directory {
         self.actions.push_back(Action::Live(Command::Send(peer, message)));
     }
 
+    /// True for a follower that hears none of its upstreams.
+    fn is_cut_off(&self) -> bool {
+        let is_source = |(&peer, it): (_, &Neighbour)| it.is_live && FollowerId::of(peer).is_none();
+        !self.config.upstreams.is_empty() && !self.neighbours.iter().any(is_source)
+    }
+
     /// A follower has links only to its upstreams. If those cannot say where one of them is, it asks the validators.
-    fn look_up(&mut self, now: Time, members: &Membership) {
-        let sources = self.neighbours.iter().filter(|(peer, _)| FollowerId::of(**peer).is_none());
-        let mut sources = sources.map(|(_, it)| it).filter(|it| it.is_live).peekable();
-        let is_cut_off = sources.peek().is_none();
-        if !self.config.upstreams.is_empty() && (is_cut_off || sources.any(|it| it.holds_records)) {
+    fn tend_follower(&mut self, now: Time, members: &Membership) {
+        for (peer, message) in self.searches.watch(members, &self.book, &mut self.neighbours) {
+            self.send(peer, message);
+        }
+        let is_cut_off = self.is_cut_off();
+        if is_cut_off || self.neighbours.iter().any(|(&peer, it)| it.is_holder(peer)) {
             let due = self.searches.look_up(now, members, &self.config.upstreams, is_cut_off);
             self.events.looked_up += due.len() as u64;
             self.actions.extend(due.into_iter().map(Action::Driver));
         }
     }
 
-    fn save(&mut self, now: Time) {
-        if self.book.take_change(now) | self.own.take_change() {
-            let own = self.own.newest().cloned().map(KnownRecord::new);
-            let records = self.book.records().cloned().chain(own).collect();
+    fn save(&mut self, now: Time, members: &Membership) {
+        if !(self.book.take_change(now) | self.own.take_change()) {
+            return;
+        }
+        self.actions
+            .push_back(Action::Driver(Output::Publish(self.book.records().cloned().collect())));
+        let needed = self.book.records().filter(|it| self.is_welcome(members, &it.record.key()));
+        let own = self.own.newest().cloned().map(KnownRecord::new);
+        let records = Vec::from_iter(needed.cloned().chain(own));
+        if records != self.saved {
+            self.saved.clone_from(&records);
             self.actions.push_back(Action::Driver(Output::Save(records)));
         }
     }

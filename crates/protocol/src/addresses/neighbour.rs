@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use swell_types::wire::addresses::{AddressRecord, Addresses};
-use swell_types::{PublicKey, Time};
+use swell_types::{FollowerId, PeerId, PublicKey, Time};
 
 use super::book::Book;
 
@@ -56,6 +56,16 @@ impl Neighbour {
     /// True if the peer knows the record that the book has of its key.
     pub fn has_shown(&self, book: &Book) -> bool {
         book.get(&self.key).map(|known| &known.record) == self.theirs.as_ref()
+    }
+
+    /// True if it may be asked for records. A node asks nothing of its own followers.
+    pub fn is_holder(&self, peer: PeerId) -> bool {
+        self.holds_records && self.is_live && FollowerId::of(peer).is_none()
+    }
+
+    /// Opens a request for a key, unless there is one or there are too many.
+    pub fn ask(&mut self, key: PublicKey) -> bool {
+        self.asked.len() < MAX_WANTS && self.asked.insert(key)
     }
 
     pub fn on_want(&mut self, keys: &[(PublicKey, u64)]) {

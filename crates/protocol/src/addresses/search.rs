@@ -1,6 +1,8 @@
 //! The keys that this node has lost, and whom it asks for their records.
 //!
 //! A request stands for as long as its link, so a key that is simply down costs a few messages and then nothing.
+//! A follower also keeps requests open for a few validators that it has not lost, so that it can still reach one for a
+//! lookup after they have moved.
 //! In a large set only a key's own neighbours have its record, so its lane-mates are asked first.
 
 use std::cmp::Reverse;
@@ -9,11 +11,11 @@ use std::time::Duration;
 
 use swell_types::wire::List;
 use swell_types::wire::addresses::{Addresses, MAX_WANTED};
-use swell_types::{FollowerId, Membership, PeerId, PublicKey, Time};
+use swell_types::{Membership, PeerId, PublicKey, Time};
 
 use super::Output;
 use super::book::Book;
-use super::neighbour::{MAX_WANTS, Neighbour};
+use super::neighbour::Neighbour;
 
 /// A key is no longer looked for once it has not been dialled for this long. Dials back off to 7 s.
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -23,7 +25,9 @@ const ASKED: (usize, usize) = (8, 32);
 const MAX_MESSAGES: usize = 16;
 /// A follower asks so many validators at a time, since most of them may have moved too.
 const LOOKUPS: usize = 3;
-/// It waits between those for a tenth of the time for which the key has been lost, and at least for this long.
+/// It follows the moves of so many validators, through so many of its upstreams.
+const WATCHED: (usize, usize) = (32, 2);
+/// It waits between lookups for a tenth of the time for which the key has been lost, and at least for this long.
 const MIN_LOOKUP_GAP: Duration = Duration::from_secs(1);
 /// The longest such wait while it has no upstream, and while it has one.
 const MAX_LOOKUP_GAP: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(300));
@@ -42,13 +46,16 @@ struct Search {
 
 pub(super) struct Searches {
     lost: BTreeMap<PublicKey, Search>,
-    /// Counts lookups, from a secret start, so that followers spread theirs over the roster.
+    /// The position in the roster from which a follower watches validators and looks them up. Each has its own.
+    start: usize,
+    /// How far its lookups have gone from there, since it last had all its upstreams.
     cursor: usize,
 }
 
 impl Searches {
     pub fn new(seed: &[u8; 32]) -> Self {
-        Self { lost: BTreeMap::new(), cursor: u16::from_le_bytes([seed[0], seed[1]]).into() }
+        let start = u16::from_le_bytes([seed[0], seed[1]]).into();
+        Self { lost: BTreeMap::new(), start, cursor: 0 }
     }
 
     pub fn lost(&self) -> impl Iterator<Item = &PublicKey> {
@@ -94,6 +101,9 @@ impl Searches {
 
     pub fn end(&mut self, key: &PublicKey) {
         self.lost.remove(key);
+        if self.lost.is_empty() {
+            self.cursor = 0;
+        }
     }
 
     pub fn expire(&mut self, now: Time) {
@@ -110,9 +120,8 @@ impl Searches {
     ) -> Vec<(PeerId, Addresses)> {
         let epoch = members.current_epoch();
         let lane_of = |key: &PublicKey| epoch.lanes().lane_of(epoch.find(key)?);
-        let mut holders = Vec::from_iter(neighbours.iter_mut().filter(|(peer, it)| {
-            it.holds_records && it.is_live && FollowerId::of(**peer).is_none()
-        }));
+        let mut holders =
+            Vec::from_iter(neighbours.iter_mut().filter(|(peer, it)| it.is_holder(**peer)));
         let mut wants = BTreeMap::<PeerId, Vec<_>>::new();
         for (key, search) in self.lost.iter_mut().filter(|(_, it)| now >= it.ask_at) {
             let Some(least) = book.next_sequence(key).filter(|_| !holders.is_empty()) else {
@@ -128,7 +137,7 @@ impl Searches {
             for (peer, holder) in &mut holders {
                 let batch = wants.get(*peer).map(Vec::len);
                 let fits = batch.map_or(wants.len() < MAX_MESSAGES, |len| len < MAX_WANTED);
-                if left > 0 && fits && holder.asked.len() < MAX_WANTS && holder.asked.insert(*key) {
+                if left > 0 && fits && holder.ask(*key) {
                     wants.entry(**peer).or_default().push((*key, least));
                     left -= 1;
                 }
@@ -136,6 +145,30 @@ impl Searches {
             search.ask_at = now + Duration::from_secs(1);
         }
         wants.into_iter().map(|(peer, keys)| (peer, Addresses::Want { keys: List(keys) })).collect()
+    }
+
+    /// The validators that a follower can dial, from its own place in the roster on.
+    fn validators<'a>(&self, members: &'a Membership) -> impl Iterator<Item = PublicKey> + use<'a> {
+        let all = members.current_epoch().roster().validators();
+        let (before, from) = all.split_at(self.start % all.len());
+        from.iter().chain(before).filter(|it| it.address.is_some()).map(|it| it.key)
+    }
+
+    /// The requests by which a follower watches validators.
+    pub fn watch(
+        &self,
+        members: &Membership,
+        book: &Book,
+        neighbours: &mut BTreeMap<PeerId, Neighbour>,
+    ) -> Vec<(PeerId, Addresses)> {
+        let holders = neighbours.iter_mut().filter(|(peer, it)| it.is_holder(**peer));
+        let request = |(&peer, holder): (&PeerId, &mut Neighbour)| {
+            let keys = self.validators(members).take(WATCHED.0);
+            let wants = keys.filter_map(|key| Some((key, book.next_sequence(&key)?)));
+            let new = Vec::from_iter(wants.filter(|it| holder.ask(it.0)).take(MAX_WANTED));
+            (!new.is_empty()).then_some((peer, Addresses::Want { keys: List(new) }))
+        };
+        holders.take(WATCHED.1).filter_map(request).collect()
     }
 
     /// The lookups that a follower should start now for these upstreams.
@@ -155,9 +188,7 @@ impl Searches {
             return Vec::new();
         };
         self.lost.entry(subject).and_modify(|search| search.looked_up_at = now);
-        let validators = members.current_epoch().roster().validators().iter();
-        let others = validators.filter(|it| it.address.is_some() && !self.is_lost(&it.key));
-        let others = Vec::from_iter(others.map(|it| it.key));
+        let others = Vec::from_iter(self.validators(members).filter(|key| !self.is_lost(key)));
         let turns = self.cursor..self.cursor + LOOKUPS.min(others.len());
         self.cursor = turns.end;
         turns.map(|turn| Output::LookUp(others[turn % others.len()], subject)).collect()

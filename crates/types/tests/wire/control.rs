@@ -1,5 +1,6 @@
-//! One example of each message of custody and signing, for the golden vectors.
+//! One example of each message of custody, signing and addresses, for the golden vectors.
 
+use swell_types::wire::addresses::{AddressRecord, Addresses};
 use swell_types::wire::grants::{
     Claim, Fate, Holder, Intent, Offer, Past, Predecessor, Release, Rival, Taken, Terms,
 };
@@ -8,10 +9,11 @@ use swell_types::wire::repair::*;
 use swell_types::wire::signing::*;
 use swell_types::wire::tips::{Saying, SetName, Tip, Tips, Turn};
 use swell_types::wire::{Control, List};
-use swell_types::{Header, Receipt, Term};
+use swell_types::{ChainId, Header, Receipt, SecretKey, Term};
 
 pub fn examples(header: Header, receipt: &Receipt) -> Vec<(&'static str, Control)> {
-    [lookups(header, receipt), repairs(header), signings(header), tips(header)].concat()
+    [lookups(header, receipt), repairs(header), signings(header), addresses(), tips(header)]
+        .concat()
 }
 
 fn named<T: Into<Control>>(examples: Vec<(&'static str, T)>) -> Vec<(&'static str, Control)> {
@@ -30,6 +32,18 @@ fn tips(Header { proposer: signer, signature, .. }: Header) -> Vec<(&'static str
         ("Tips::Fetch", Tips::Fetch { fingerprint, offset: 4096 }),
         ("Tips::Part", Tips::Part { fingerprint, offset: 4096, total: 4098, bytes: "]}".into() }),
     ])
+}
+
+fn addresses() -> Vec<(&'static str, Control)> {
+    let (chain, key) = (ChainId::named("tidewater"), SecretKey::from_bytes([1; 32]));
+    let places = ["192.0.2.1:7400", "[2001:db8::1]:7400"].map(|it| it.parse().unwrap());
+    let record = AddressRecord::sign(&chain, &key, 300, &places);
+    let examples = [
+        ("Addresses::Record", Addresses::Record { record }),
+        ("Addresses::Holding", Addresses::Holding),
+        ("Addresses::Want", Addresses::Want { keys: List(vec![(key.public(), 300)]) }),
+    ];
+    examples.map(|(name, message)| (name, Control::Addresses { message })).into()
 }
 
 fn lookups(header: Header, receipt: &Receipt) -> Vec<(&'static str, Control)> {
