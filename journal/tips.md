@@ -35,3 +35,6 @@ The first fetcher began each set at the first source. A test in which that sourc
 
 `--keep-slots` could have been a longer retention with the comparison of settings turned off. But a follower lists what it owes, so each child would have copied the whole archive, and every list and timer that scales with the retention would have grown.
 The ledger already had a term that is kept and served but not owed, for the claims of formats 3 and 4. An archive's blocks have that term. The price is that a damaged old block is not repaired, and a new archive does not copy an older one.
+
+An archive with no chain took 8,000 blocks of 1 kB and 400 sets in 144 s, beside two validators that retained 100 slots. Its memory grew by 5.2 kB for each block. After a kill it was ready in 2.0 s, and its feed gave all 8,000 in 1.5 s.
+Once in that run it was in doubt for longer than the retention, which lasted 1.8 s. The feed reported an outage of 26 slots, although every block came.

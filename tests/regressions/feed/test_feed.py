@@ -219,6 +219,17 @@ def test_a_cursor_outlasts_a_directory_that_is_deleted_under_the_node(network):
     assert blocks_of(feed(node, after=cursor)) == blocks[1:]
 
 
+def test_a_node_that_drains_or_is_alone_still_gives_its_blocks(network):
+    net = told_network(network)
+    require(net[1].call("/v1/drain", b""))
+    blocks = publish_in(net, [1, 2])
+    assert happens(lambda: blocks_of(feed(net[1])) == blocks, 10)
+    until(lambda: net[2].custody(feed(net[1])[-2]["root"]), 10, "the node lacks the block")
+    [node.stop() for node in net]
+    [file.unlink() for file in net[2].disk.damage().glob("*.feed")]
+    assert blocks_of(feed(net[2].start())) == blocks
+
+
 def test_the_blocks_of_a_migrated_directory_are_in_the_feed(network, earlier, swell):
     net = network(4, *TOLD, bls=False)
     for node in net:

@@ -20,12 +20,12 @@ use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rayon::ThreadPool;
 use swell_codec::Root;
 use swell_protocol::custody::DiskNews;
-use swell_protocol::{Header, Save, Slot, Swarm};
+use swell_protocol::{Header, Save, Slot, Swarm, Time};
 use swell_store::{FeedLog, Store};
 use tokio::sync::watch;
 
@@ -37,6 +37,9 @@ use self::writer::Writer;
 
 /// Hints that wait while the feed's thread waits for the disk. Beyond these, it looks through all of custody instead.
 const MAX_HINTS: usize = 2048;
+
+/// A node that catches up may get thousands of headers at once, and looks this often whether it is done.
+const CATCH_UP_POLL: Duration = Duration::from_millis(50);
 
 /// Something for the feed's thread to look at.
 enum Hint {
@@ -86,6 +89,7 @@ pub struct Feeder {
     /// The hints to give when each save under way has been synced.
     saves: HashMap<u64, Vec<Hint>>,
     chain: Chain,
+    ticked_at: Time,
     feed: Feed,
 }
 
@@ -114,7 +118,7 @@ impl Feeder {
         let writer = Writer::new(store, show, readers, must_scan.clone());
         std::thread::Builder::new().name("swell-feed".into()).spawn(move || writer.run(&inbox))?;
         let chain = Chain { is_catching_up: true, ..Chain::default() };
-        Ok(Self { hints, must_scan, saves: HashMap::new(), chain, feed })
+        Ok(Self { hints, must_scan, saves: HashMap::new(), chain, ticked_at: Time::ZERO, feed })
     }
 
     pub fn feed(&self) -> Feed {
@@ -124,12 +128,14 @@ impl Feeder {
     /// Must be called about once a second.
     pub fn tick(&mut self, swarm: &Swarm) {
         let is_catching_up = swarm.doubt(swarm.now()).is_some() || swarm.is_refilling();
-        self.chain = Chain::of(swarm, is_catching_up);
+        (self.chain, self.ticked_at) = (Chain::of(swarm, is_catching_up), swarm.now());
         self.hint(Hint::Chain(self.chain));
     }
 
     pub fn on_header(&mut self, swarm: &Swarm, header: Header) {
-        if header.slot > self.chain.last_live || self.chain.is_catching_up {
+        if header.slot > self.chain.last_live
+            || (self.chain.is_catching_up && swarm.now() - self.ticked_at >= CATCH_UP_POLL)
+        {
             self.tick(swarm);
         }
         self.hint(Hint::Header(header));

@@ -16,7 +16,7 @@ use super::Chain;
 /// How long a block waits for those of lower slots. It is the time in which a block is due.
 pub const HOLD: Duration = Duration::from_secs(2);
 /// How long an awaited block that holds up no other may take, and how long catching up may stand still.
-const PATIENCE: Duration = Duration::from_secs(10);
+pub const PATIENCE: Duration = Duration::from_secs(10);
 /// A node that has not said where it stands for this long has been paused.
 const PAUSE: Duration = Duration::from_secs(3);
 

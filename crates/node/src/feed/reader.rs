@@ -13,7 +13,7 @@ use swell_store::{Cursor, CursorError, FeedEntry, Store};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use super::order::HOLD;
+use super::order::{HOLD, PATIENCE};
 use super::{FeedBlock, FeedGap, FeedItem, FeedOutage, GapReason, Hint, Shown};
 use crate::driver::crew::pool;
 use crate::error::Error;
@@ -24,8 +24,9 @@ const AHEAD_BLOCKS: usize = 4 * MAX_FEEDING;
 /// Beyond two blocks, it gets no more than this at once.
 const AHEAD_BYTES: u64 = 8 << 20;
 
-/// A reader that does not follow waits this long for the blocks that were on their way when it began.
-const SETTLING: Duration = HOLD.saturating_add(Duration::from_millis(500));
+/// A reader that does not follow waits for the blocks that were on their way when it began: for as long as the feed
+/// may hold them back, and so much more.
+const SETTLING: Duration = Duration::from_millis(500);
 
 /// Which part of the feed to read. The default is all that the node has now.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -78,7 +79,8 @@ impl Node {
         }
         if !request.follow {
             let is_settled = |it: &Shown| it.unsettled_since.is_none_or(|since| since > began);
-            _ = timeout(SETTLING, async { shown.wait_for(is_settled).await.is_ok() }).await;
+            let hold = if shown.borrow().chain.is_catching_up { PATIENCE } else { HOLD };
+            _ = timeout(hold + SETTLING, async { shown.wait_for(is_settled).await.is_ok() }).await;
         }
         let (cursor, oldest_slot, synced) = shown.borrow().opening(request)?;
         Ok(FeedReader {

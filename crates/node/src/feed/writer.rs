@@ -177,6 +177,10 @@ impl Writer {
 
     /// Writes what the files lack. With `must_sync`, readers get it.
     fn flush(&mut self, must_sync: bool) {
+        if self.shown.borrow().fault.is_some() {
+            // Another node's directory may have taken the place of ours, and must get no file.
+            self.store.check();
+        }
         let update = self.shown.borrow().log.as_ref().and_then(|log| self.files.update(log));
         let written = update.map_or(Ok(()), |update| self.files.write(update));
         match written.and_then(|()| if must_sync { self.files.sync() } else { Ok(None) }) {

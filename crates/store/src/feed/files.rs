@@ -168,6 +168,8 @@ impl FeedFiles {
         // The directory may have been emptied, or a backup copied over it.
         let is_there = self.disk.stat(&name)?.is_none_or(|stat| Some(stat.id) == tail.file.id());
         if !is_there || tail.file.bytes()? != tail.bytes {
+            // Whatever has that name now is not this process's to undo.
+            self.tail = None;
             return Err(io::ErrorKind::NotFound.into());
         }
         for frame in &update.frames {
