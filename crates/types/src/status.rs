@@ -49,6 +49,15 @@ pub struct Status {
     /// What that rests on.
     #[serde(default)]
     pub down_confidence: Confidence,
+    /// True if another flow, such as a TCP upload, keeps a queue in front of the uplink.
+    #[serde(default)]
+    pub up_shared: bool,
+    /// The share of the last slot in which it wanted all the CPU that it can get.
+    #[serde(default)]
+    pub cpu_load: f64,
+    /// What its CPU carries, if that is less than its link does. It tells its peers no higher rate.
+    #[serde(default)]
+    pub cpu_limit_mbps: Option<f64>,
     /// The length of the block that the network can take in a slot now. A chain that keeps to it builds no backlog.
     #[serde(default)]
     pub advised_block_bytes: u64,

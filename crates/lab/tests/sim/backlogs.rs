@@ -1,6 +1,5 @@
 //! Blocks that wait behind others under lasting load, on links that can carry them all.
 
-use swell_lab::check::Status;
 use swell_lab::plan::{Overrides, Plan};
 use swell_lab::scenario::Scenario;
 
@@ -71,8 +70,7 @@ fn a_flood_that_just_fills_the_slow_links_stays_behind_honest_blocks() {
 }
 
 #[test]
-#[should_panic(expected = "a live block took")]
-fn known_issue_m47_a_long_backlog_starves_a_live_block() {
+fn a_long_backlog_does_not_start_all_at_once_and_starve_live_blocks() {
     let text = "seed = 1
         warm_up_s = 12
         tail_s = 16
@@ -82,11 +80,7 @@ fn known_issue_m47_a_long_backlog_starves_a_live_block() {
         [validators]
         count = 16
         classes = [{ name = 'slow', share = 0.34, mbps = 4 }, { name = 'fast', mbps = 12 }]";
-    let outcome = run_scenario(text);
-    let mut others = outcome.verdicts.predicates.iter().filter(|it| it.id != "P2a");
-    assert!(others.all(|it| it.status() != Status::Broken), "{}", outcome.verdicts);
-    assert!(["P2c", "P4"].iter().all(|id| outcome.verdicts.get(id).unwrap().cases > 0));
-    let slowest_s = outcome.summary.max_s.unwrap();
+    let slowest_s = run_scenario(text).holds(&["P2a", "P2c", "P4"]).summary.max_s.unwrap();
     assert!(slowest_s < 3.5, "a live block took {slowest_s} s");
 }
 

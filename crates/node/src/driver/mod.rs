@@ -5,6 +5,7 @@
 
 mod addresses;
 mod clients;
+mod cpu;
 pub mod crew;
 mod disk;
 mod early;
@@ -43,6 +44,7 @@ use crate::transport::Transport;
 use crate::turn::{self, Host};
 pub use addresses::AddressBook;
 pub use clients::Clients;
+use cpu::CpuMeter;
 pub use disk::DiskThreads;
 use inbox::Inbox;
 pub use items::{Items, SharedStock};
@@ -106,9 +108,14 @@ impl Driver {
         heap::ask_for_huge_pages();
         let mut ticker = Ticker::new(&self);
         let mut log = Log::default();
+        let mut cpu = CpuMeter::new(Instant::now());
         while !inbox.is_stopping() && self.refusal.is_none() {
             log.intercept();
+            let began = Instant::now();
             let more = self.turn(&mut inbox);
+            if let Some(load) = cpu.after_turn([began, Instant::now()], self.workers.is_behind()) {
+                self.handle(live::Input::CpuLoad(load));
+            }
             let tick = ticker.after_turn(&self);
             self.workers.is_network_idle = ticker.has_time();
             if !more {
