@@ -145,14 +145,14 @@ impl Custody {
                 .start_segment(&mut writer)
                 .or_else(|error| full.or_else(|| self.borrow_segment(&error)).ok_or(error))?,
         };
-        let (name, mut end) = (segment_name(tail.number), tail.bytes);
+
         self.index().segments.on_append(tail.number);
-        let write = |Addition { commitment, mut claims, chunks }| {
+        let describe = |Addition { commitment, mut claims, chunks }| {
             for (claim, Stamp { promise, .. }) in &mut claims {
                 *promise = promise.longer(self.index().promise(commitment.root(), claim.key()));
             }
             let manifest = Manifest {
-                start: end,
+                start: tail.bytes,
                 // An earlier process's last batches may be torn, and must be checked at each start.
                 synced_bytes: if tail.is_borrowed { 0 } else { tail.bytes },
                 claims_from: self.index().claims_from(commitment.root(), tail.number),
@@ -160,19 +160,21 @@ impl Custody {
                 chunks: chunks.indexes(),
                 claims,
             };
-            let batch = Batch::write(&self.seal, &*tail.file, &name, &manifest, &chunks)?;
-            end = batch.end();
-            Ok((Part::new(tail.number, batch, Origin::Saved), manifest))
+            (manifest, chunks)
         };
-        let written: io::Result<Vec<_>> = additions.into_iter().map(write).collect();
+        let (name, saves) =
+            (segment_name(tail.number), additions.into_iter().map(describe).collect());
+        let written = Batch::write_all(&self.seal, (&*tail.file, &name), tail.bytes, saves);
         let synced = written.and_then(|batches| tail.file.sync().map(|()| batches));
         let batches = synced.inspect_err(|error| self.undo(&tail, error))?;
         let mut index = self.index();
         if tail.bytes == 0 {
             index.segments.add(tail.number, &tail.file);
         }
-        batches.into_iter().for_each(|(part, manifest)| index.add(part, manifest));
-        tail.bytes = end;
+        for (batch, manifest) in batches {
+            tail.bytes = batch.end();
+            index.add(Part::new(tail.number, batch, Origin::Saved), manifest);
+        }
         tail.first =
             Position { slot: tail.first.slot.or(at.slot), time: tail.first.time.or(at.time) };
         writer.tail = Some(tail);
@@ -228,16 +230,14 @@ impl Custody {
             Ok(file) => part.batch.read(&*file, &wanted),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Reading::default(),
             // This shows nothing about the chunks, so the index takes no note of it.
-            Err(error) => {
-                return Reading { intact: Vec::new(), unreadable: wanted, error: Some(error) };
-            }
+            Err(error) => return Reading::failed(wanted, error),
         };
         if reading.error.is_some() {
             self.reopen(part.segment);
         }
         let chunks = self.index().on_read(part, &wanted, &reading);
         if chunks > 0 {
-            let root = part.batch.commitment.root();
+            let root = part.batch.commitment().root();
             tracing::warn!(%root, chunks, "damaged custody; check the disk");
         }
         reading

@@ -85,7 +85,7 @@ pub(crate) fn checksum(disk: &dyn Disk, seal: &Seal, segment: u64) -> io::Result
     let (batches, scanned) =
         Batch::scan(seal, &*file, &name, &mut Vec::from_iter(Some(0..bytes)), parse);
     let term = |(batch, manifest): &(Batch, Manifest)| {
-        let root = u64::from_le_bytes(batch.commitment.root().as_bytes().as_chunks().0[0]);
+        let root = u64::from_le_bytes(batch.commitment().root().as_bytes().as_chunks().0[0]);
         root ^ slots[&manifest.start] ^ batch.end()
     };
     scanned.map(|()| (batches.iter().map(term).fold(0, u64::wrapping_add), bytes))

@@ -64,14 +64,14 @@ impl Index {
 
     /// Lists a batch and its claims. A batch that a scan found is ignored if its segment has been replaced.
     pub fn add(&mut self, part: Part, Manifest { claims, claims_from, .. }: Manifest) {
-        let (root, origin) = (part.batch.commitment.root(), part.origin);
+        let (root, origin) = (part.batch.commitment().root(), part.origin);
         let segment = match origin {
             Origin::Saved => self.segments.0.get_mut(&part.segment),
             _ => self.segments.surveyed(part.segment),
         };
         let Some(segment) = segment else { return };
         segment.bytes = segment.bytes.max(part.batch.end());
-        let has_chunks = !part.batch.chunks.is_empty();
+        let has_chunks = !part.batch.chunks().is_empty();
         if has_chunks {
             segment.claims_from = Some(segment.claims_from.unwrap_or(u64::MAX).min(claims_from));
         }
@@ -84,9 +84,9 @@ impl Index {
         self.doubted.extend((!part.unreadable.is_empty()).then_some(root));
         self.damaged_chunks += u64::from(part.damaged.len());
 
-        let entry = self.entries.entry(root).or_insert_with(|| Entry::new(part.batch.commitment));
+        let entry = self.entries.entry(root).or_insert_with(|| Entry::new(part.batch.commitment()));
         entry.is_deleted = false;
-        let (segment, offset) = (part.segment, part.batch.place().start);
+        let (segment, offset) = (part.segment, part.batch.order());
         let bytes = if has_chunks { 1 } else { part.batch.bytes() / claims.len().max(1) as u64 };
         let is_informed = origin == Origin::Saved && !self.found.contains(&root);
         for (claim, stamp) in claims {
@@ -161,7 +161,7 @@ impl Index {
 
     /// Takes note of what came of reading `wanted` from a part. Says how many chunks are newly damaged.
     pub fn on_read(&mut self, part: &Part, wanted: &IndexSet, reading: &Reading) -> u32 {
-        let root = part.batch.commitment.root();
+        let root = part.batch.commitment().root();
         let entry = self.entries.get_mut(&root).filter(|entry| !entry.is_deleted);
         let Some(listed) = entry.and_then(|it| it.parts.iter_mut().find(|it| it.is(part))) else {
             return 0;
@@ -196,7 +196,7 @@ impl Index {
     pub fn unread(&mut self) -> Vec<(Part, IndexSet)> {
         let entries = self.doubted.iter().filter_map(|&root| self.get(root));
         let unread = Vec::from_iter(entries.flat_map(Entry::unread));
-        self.doubted = unread.iter().map(|(part, _)| part.batch.commitment.root()).collect();
+        self.doubted = unread.iter().map(|(part, _)| part.batch.commitment().root()).collect();
         unread
     }
 

@@ -1,5 +1,7 @@
 //! The manifest of a batch: its root, its chunks and the claims that it adds.
 
+use std::io;
+
 use bytes::Bytes;
 use swell_codec::Commitment;
 use swell_protocol::wire::{Field, Malformed, Sink};
@@ -7,15 +9,18 @@ use swell_protocol::{Claim, IndexSet};
 
 use crate::ages::Stamp;
 use crate::format::FORMAT_VERSION;
+use crate::frame::MAX_PAYLOAD_BYTES;
 use crate::{format4, format5};
 
 /// More claims than a root can have: 20,000 slots are retained at most.
-pub(crate) const MAX_CLAIMS: usize = 1 << 17;
+const MAX_CLAIMS: usize = 1 << 17;
+/// The first byte of a payload that has the manifests of a pack, one after another.
+const PACK: u8 = 0x80 + FORMAT_VERSION as u8;
 
 /// Its first byte is its format. In format 3 that byte is zero.
 #[derive(Clone, Debug)]
 pub(crate) struct Manifest {
-    /// The batch's offset in its segment.
+    /// The offset of the batch, or of its pack, in its segment.
     pub start: u64,
     /// The segment was synced up to this offset when the batch was written.
     pub synced_bytes: u64,
@@ -28,9 +33,36 @@ pub(crate) struct Manifest {
 }
 
 impl Manifest {
-    /// True if a frame's payload is a manifest of the present format.
+    /// True if a frame's payload is of the present format.
     pub fn is_current(payload: &[u8]) -> bool {
-        payload.first() == Some(&(FORMAT_VERSION as u8))
+        payload.first().is_some_and(|first| [FORMAT_VERSION as u8, PACK].contains(first))
+    }
+
+    /// True if a frame at the offset `at` can have this manifest.
+    pub fn fits(&self, at: u64) -> bool {
+        self.start <= at && self.chunks.end() <= self.commitment.layout().n()
+    }
+
+    /// Gives the payload of these manifests back, unless a start would refuse to read it.
+    pub fn within_limits<'a>(
+        manifests: impl IntoIterator<Item = &'a Self>,
+        payload: Vec<u8>,
+    ) -> io::Result<Vec<u8>> {
+        let fits = payload.len() <= MAX_PAYLOAD_BYTES
+            && manifests.into_iter().all(|it| it.claims.len() <= MAX_CLAIMS);
+        fits.then_some(payload).ok_or_else(|| io::Error::other("a manifest has too many claims"))
+    }
+
+    /// The payload of a pack's frame.
+    pub fn pack(manifests: &[Self]) -> io::Result<Vec<u8>> {
+        let payload = [PACK].into_iter().chain(manifests.iter().flat_map(Field::encoded));
+        Self::within_limits(manifests, payload.collect())
+    }
+
+    /// Reads a frame's payload, if that is a pack's.
+    pub fn from_pack(payload: &[u8]) -> Option<Vec<Self>> {
+        let mut input = Bytes::copy_from_slice(payload.strip_prefix(&[PACK])?);
+        std::iter::from_fn(|| (!input.is_empty()).then(|| Self::read(&mut input).ok())).collect()
     }
 
     /// Reads a frame's payload, in which zeros may follow the manifest.

@@ -13,6 +13,7 @@ mod power;
 mod rates;
 mod reads;
 mod rig;
+mod short;
 mod space;
 mod witness;
 

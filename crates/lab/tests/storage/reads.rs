@@ -93,8 +93,8 @@ fn whole(block: &Block) -> ToSave {
 }
 
 #[test]
-fn a_save_from_a_block_writes_what_a_save_of_its_chunks_writes() {
-    for len in [0, 1, 45_056, 1_000_001] {
+fn a_save_from_a_long_block_writes_what_a_save_of_its_chunks_writes() {
+    for len in [65_537, 90_112, 1_000_001] {
         let block = Block::new(1, len);
         let n = block.header.commitment.layout().n();
         let kept: IndexSet = (0..n).filter(|&i| i < n / 2 + 3 || i % 7 < 2 || i == n - 1).collect();

@@ -1,12 +1,15 @@
 //! Freeing space as the index [plans](crate::index::Index::plan) it. No other code deletes custody.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use swell_codec::Pieces;
+use swell_codec::{Encoded, Pieces};
+use swell_protocol::ToSave;
 
 use super::{Addition, Custody, Position, segment_name};
+use crate::batch::Batch;
 use crate::disk::remove_if_there;
-use crate::index::Move;
+use crate::index::{Move, Part};
 use crate::mutex::locked;
 
 impl Custody {
@@ -41,9 +44,18 @@ impl Custody {
         removed.is_ok()
     }
 
+    /// The block of a part that is packed and intact. Its copy is packed again.
+    fn packed_block(&self, part: &Part) -> Option<Arc<Encoded>> {
+        let Batch::Packed(batch) = &*part.batch else { return None };
+        batch.read_block(&*self.open(part.segment).ok()?).ok()?
+    }
+
     fn copy(&self, moves: Vec<Move>) {
         let read = |Move { commitment, claims, chunks, parts }| {
-            let chunks = Pieces::from_iter(self.read(commitment.root(), chunks).ok()?).into();
+            let chunks = match parts.iter().find_map(|part| self.packed_block(part)) {
+                Some(block) => ToSave::FromBlock(block, chunks),
+                None => Pieces::from_iter(self.read(commitment.root(), chunks).ok()?).into(),
+            };
             Some((Addition { commitment, claims, chunks }, (commitment.root(), parts)))
         };
         let (additions, moved): (Vec<_>, Vec<_>) = moves.into_iter().filter_map(read).unzip();

@@ -18,6 +18,8 @@ use crate::mutex::locked;
 /// So much of the newest custody is checked at the start, so that the node neither signs for damage
 /// nor waits for a reader to find it. That is seven blocks of 16 MB, in well under a second.
 const CHECKED_BYTES: u64 = 128 << 20;
+/// A short block counts for this much, since encoding it again takes as long as checking so many bytes of chunks.
+const LEAST_CHECKED_BYTES: u64 = 32 << 10;
 /// A bad sector can take seconds to refuse. After so many reads have failed, the others must wait.
 const MAX_FAILED_READS: usize = 4;
 
@@ -106,7 +108,7 @@ impl Custody {
             let may_be_torn = manifest.start >= segment.synced_bytes;
             let mut part = Part::new(number, batch, Origin::Found);
             if may_be_torn || *checked < CHECKED_BYTES {
-                *checked += part.batch.bytes();
+                *checked += part.batch.bytes().max(LEAST_CHECKED_BYTES);
                 (part.damaged, part.unreadable) = part.batch.check(&*file);
             }
             if may_be_torn {

@@ -31,6 +31,7 @@ pub(crate) struct StoredClaim {
     pub claim: Claim,
     pub stamp: Stamp,
     pub segment: u64,
+    /// Its batch's [order](Batch::order) in the segment.
     pub offset: u64,
     /// The share of its batch that the claim alone keeps on disk. It is at least 1.
     pub bytes: u64,
@@ -70,7 +71,7 @@ impl Part {
 
     /// The chunks that a read should try.
     pub fn present(&self) -> IndexSet {
-        self.batch.chunks.difference(&self.damaged)
+        self.batch.chunks().difference(&self.damaged)
     }
 
     /// The chunks that may be acknowledged.
@@ -165,7 +166,7 @@ impl Entry {
         if self.claims.values().any(|stored| stored.origin == Origin::Unsynced) {
             unsynced.add_all(&std::mem::take(&mut chunks));
         }
-        let saved = self.chunks(|part| part.batch.chunks.clone());
+        let saved = self.chunks(|part| part.batch.chunks().clone());
         let lost = saved.difference(&chunks).difference(&unsynced);
         let aged = self.all_claims().map(|it| (it.claim.clone(), ages.age(it.stamp)));
         let mut claims = Vec::from_iter(aged);
