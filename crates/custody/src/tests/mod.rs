@@ -10,6 +10,7 @@ mod pins;
 mod proposers;
 mod remains;
 mod rig;
+mod seams;
 mod sets;
 mod standbys;
 mod terms;

@@ -230,6 +230,20 @@ fn a_follower_does_not_deny_a_header_that_its_upstream_cannot_judge() {
 }
 
 #[test]
+fn a_follower_does_not_deny_a_header_over_its_limit_that_one_upstream_lists() {
+    let mut tree = Tree::new(Net::new(7, 0, |config| {
+        let first = swell_types::SecretKey::from_bytes(*blake3::hash(&[0; 8]).as_bytes());
+        config.max_block_bytes = if config.key.public() == first.public() { 9000 } else { 1000 };
+    }));
+    let root = tree.net.block(5000);
+    tree.net.publish(root, [0]);
+    tree.net.advance(10);
+    let node = tree.follow(&[0, 2]);
+    tree.run(15);
+    assert_eq!(tree.header(node, root), Err(Absence::CatchingUp));
+}
+
+#[test]
 fn a_follower_refuses_its_upstreams_unnamed_header_once_its_chain_names_another() {
     let mut tree = Tree::new(without_schedule(4));
     let sentry = tree.follow(&[3]);
