@@ -13,7 +13,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [A shared guard on etcd, and a second guard file](shared-guard.md): the client, a restored etcd, and what both cost.
 - [One signing rule](one-signing-rule.md), which survives backups and spares, and [votes for slots](votes-for-slots.md).
 - [Address records](address-records.md): finding a node that has moved, without a way to aim the network. [What operators met](what-operators-met.md).
-- [The live path behind a seam](live-path-behind-a-seam.md), and [a core of parts](a-core-of-parts.md).
+- [The live path behind a seam](live-path-behind-a-seam.md), [a core of parts](a-core-of-parts.md), and [custody in parts](custody-in-parts.md).
 
 ## Coding and the three hops
 
@@ -54,7 +54,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [What a node knows](what-a-node-knows.md), [a proposer's word](a-proposers-word.md), and [one expiry, and accepted headers](one-expiry-and-accepted-headers.md).
 - [A drain's debts](a-drains-debts.md).
 - [Knowing a validator set](knowing-a-validator-set.md), and [what a chain tells a node](what-a-chain-tells-a-node.md): the set in force, cut rosters, stored sets and named proposers.
-- [Disk format 6](disk-format-6.md), [5](disk-format-5.md) and [4](disk-format-4.md), on [the log of segments](custody-on-disk.md).
+- [Disk format 6](disk-format-6.md), [5](disk-format-5.md) and [4](disk-format-4.md), on [the log of segments](custody-on-disk.md). [Short blocks on disk](short-blocks-on-disk.md).
 - Earlier designs that those replace in part: [fetching by root](fetching-by-root.md), [clocks that leap](clocks-that-leap.md), and [comparing rosters](comparing-rosters.md).
 
 ## Chains and operators
