@@ -313,7 +313,7 @@ impl Directory {
 
     fn on_handshake(&mut self, key: PublicKey, address: SocketAddr) {
         if self.book.prove(&key, address) {
-            self.probes.forgive(key, address);
+            self.probes.on_handshake(key, address);
         }
     }
 

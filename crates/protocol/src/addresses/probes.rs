@@ -3,6 +3,9 @@
 //! The address may be a victim's. So each probe is charged to the address's network, whichever key has named it, and
 //! only an answer from the key earns a refund. One node thus sends a network that does not answer a few probes at
 //! first, and then one a minute.
+//!
+//! Each handshake at an advertised address also pays for one failed probe of its network. Otherwise a few losses would
+//! hide every validator of a data centre. An attacker must be inside its victim's network to use that, and gains little.
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -57,13 +60,17 @@ impl Probes {
         self.under_way -= 1;
         self.attempts.insert((key, address), Attempt::Failed { pause, retry_at: now + pause });
         if is_there {
-            self.forgive(key, address);
-            self.cleared_at.entry(network_of(address)).and_modify(|at| *at = at.before(RATION.1));
+            self.refund(address);
         }
     }
 
-    /// Forgets the failures of an address that is now proven.
-    pub fn forgive(&mut self, key: PublicKey, address: SocketAddr) {
+    fn refund(&mut self, address: SocketAddr) {
+        self.cleared_at.entry(network_of(address)).and_modify(|at| *at = at.before(RATION.1));
+    }
+
+    /// Notes a handshake at an address in the key's record, be it a probe's or a link's.
+    pub fn on_handshake(&mut self, key: PublicKey, address: SocketAddr) {
+        self.refund(address);
         if let Some(Attempt::Failed { .. }) = self.attempts.get(&(key, address)) {
             self.attempts.remove(&(key, address));
         }

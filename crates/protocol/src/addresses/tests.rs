@@ -314,16 +314,19 @@ fn no_number_of_keys_and_records_draws_more_than_the_ration_at_one_network() {
 }
 
 #[test]
-fn probes_that_are_answered_cost_no_ration() {
+fn a_few_failed_probes_do_not_hide_the_other_validators_of_a_network() {
     let mut rig = Rig::new();
     for peer in (1..50).map(PeerId) {
         rig.link(peer, at(0, 1));
         rig.hear_record(peer, &record(peer, 1, &[at(7, peer.0 as u8)]));
     }
     while let probes @ [_, ..] = &rig.take_probes()[..] {
-        probes.iter().for_each(|&(key, address)| rig.input(Input::Probed(key, address, true)));
+        for &(key, address) in probes {
+            let is_up = !(1..50).step_by(4).any(|host| address == at(7, host));
+            rig.input(Input::Probed(key, address, is_up));
+        }
     }
-    assert_eq!(rig.directory.status().unproven, 0);
+    assert_eq!(rig.directory.status().unproven, 13);
 }
 
 #[test]
