@@ -41,11 +41,14 @@ A record that named a victim drew 20 probes in 30 s from the five nodes that its
 ## What went wrong
 
 - **A follower knew only the records of keys that it had lost.** Under load, the one validator that stayed put in the third wave had moved in the second, so every lookup went to a dead address. A follower now keeps requests open for 32 validators.
+- **An answered probe only refunded itself.** When 90 of 140 moved into one /24, six lost probes spent each node's ration. A sample of 28 nodes was then stuck with 934 unproven records, and 26 links to movers where a restart gave 42. Each handshake now also pays for one failure. That left 53 unproven after 51 s, and 50 links.
 - **Waiting for the grants before signing a record** would be the strictest reading of "only the active process". It deadlocks when most move, since the grants need a quorum, and that needs the records. The process now only waits until it would have heard a twin.
 - **Followers' records caused probes and disk writes.** Any stranger can be a follower, so it could have spent a network's ration. They now stay in memory, and count only if the follower's own dial proves them.
 
 ## Left open
 
+- **The 10 s are not shown for a large set.** With 140 processes on four cores, 90 movers were ready after 35 s in one run, and not all after 50 s in two, one of them since the mend above. A restart in place took 11 s. In that last run half of the probes failed.
+  The likely causes, not told apart, are the CPU and the gate: a probe has no pass, and all came from one host. A probe inside the transport would have a pass, and could become the link, which halves the handshakes.
 - An attacker that knows the /24 to which a validator will move can spend that network's ration. The mover's own dials still prove its address, unless a router rewrites them.
 - With several proven addresses a dial takes the first, and a link stays where it is. Probes use a socket of their own, which a node behind sentries must not do.
 - The record's extension is signed and passed on, so a later release can mark addresses as relays without a feature.
