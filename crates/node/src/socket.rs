@@ -176,22 +176,23 @@ pub trait Socket: Send {
     }
 }
 
-/// Turns the kernel's count of dropped bursts into one of datagrams. A dropped burst is taken to be as long as those
-/// that had filled the buffer, which are the next to be read.
+/// Turns the kernel's count of dropped bursts into one of datagrams. A nearly full buffer still takes short bursts, and
+/// drops each long one. So a dropped burst counts as the longest that was read lately.
 #[derive(Default)]
 struct Drops {
     bursts: u32,
     datagrams: u64,
+    longest: usize,
 }
 
 impl Drops {
     /// Counts the drops since the last call, after the socket has given these bursts.
     fn update(&mut self, socket: &socket2::Socket, read: &[Received<'_>]) {
         let Some((_, bursts)) = memory_info(socket) else { return };
-        let datagrams_each =
-            read.iter().map(Received::datagrams).sum::<usize>() as f64 / read.len() as f64;
+        let fading = self.longest.saturating_sub(1);
+        self.longest = read.iter().map(Received::datagrams).fold(fading, usize::max);
         let new = bursts.wrapping_sub(std::mem::replace(&mut self.bursts, bursts));
-        self.datagrams += (f64::from(new) * datagrams_each).round() as u64;
+        self.datagrams += u64::from(new) * self.longest as u64;
     }
 }
 
