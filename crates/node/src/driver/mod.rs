@@ -11,6 +11,7 @@ mod early;
 mod heap;
 pub mod inbox;
 mod items;
+mod load;
 mod locator;
 mod prepare;
 pub mod queries;
@@ -46,6 +47,7 @@ pub use clients::Clients;
 pub use disk::DiskThreads;
 use inbox::Inbox;
 pub use items::{Items, SharedStock};
+use load::Load;
 pub use locator::Locator;
 pub use prepare::Preparation;
 use sets::Sets;
@@ -105,14 +107,19 @@ impl Driver {
     pub fn run(mut self, mut inbox: Inbox) -> Result<(), OpenError> {
         heap::ask_for_huge_pages();
         let mut ticker = Ticker::new(&self);
+        let mut load = Load::new(self.now.real);
         let mut log = Log::default();
         while !inbox.is_stopping() && self.refusal.is_none() {
             log.intercept();
             let more = self.turn(&mut inbox);
-            let tick = ticker.after_turn(&self);
-            self.workers.is_network_idle = ticker.has_time();
+            load.review(self.now.real);
+            // On a fast local network, a block would wait longer for helpers than they save.
+            self.transport.helpers.is_network_busy =
+                load.is_busy() && !self.transport.is_fast_and_local;
+            self.workers.is_network_idle = !self.transport.helpers.is_network_busy;
+            let tick = ticker.after_turn(&self, &load);
             if !more {
-                ticker.on_slept(self.sleep(&inbox, tick));
+                load.on_slept(self.sleep(&inbox, tick));
             }
         }
         self.now = self.clock.now();

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::inbox::Inbox;
+use super::load::Load;
 use super::{CHORE_INTERVAL, Driver};
 use crate::clock::Now;
 use crate::socket::SOCKET_BUFFER_BYTES;
@@ -24,12 +25,8 @@ const MAX_LENGTHENING: u32 = 3;
 const BUFFER_SHARE: f64 = 0.25;
 /// The longest tick while helpers work, or on a fast local network. It is about one read of a helper's.
 const HELPED_TICK: Duration = Duration::from_micros(200);
-/// A block waits for helpers and then for this thread, at both ends of a hop. So it can afford one part in so many of a tick.
-const HELPED_PART: u32 = 4;
-/// The thread's load is looked at this often.
-const REVIEW_GAP: Duration = Duration::from_millis(200);
-/// Between these shares of the time in which the thread runs or waits for a core, the tick grows to its longest.
-const SHORTAGE: [f64; 2] = [0.3, 0.6];
+/// A block waits for helpers and then for this thread. So each may take one part in so many of a tick.
+const HELPED_PART: u32 = 2;
 
 /// Chooses each tick.
 pub struct Ticker {
@@ -37,43 +34,23 @@ pub struct Ticker {
     /// How many datagrams have come and gone, and when the last did.
     traffic: (u64, Instant),
     tick: Duration,
-    reviewed_at: Instant,
-    /// How long the thread has slept since then, by its own wish.
-    slept: Duration,
-    /// How short of CPU it was until then, from 0 to 1.
-    shortage: f64,
 }
 
 impl Ticker {
     pub fn new(driver: &Driver) -> Self {
         let buffer = driver.transport.socket().buffer_use();
         let buffer_bytes = buffer.map_or(SOCKET_BUFFER_BYTES, |it| it.limit_bytes) as f64;
-        Self {
-            buffer_bytes,
-            traffic: (0, driver.now.real),
-            tick: driver.tick,
-            reviewed_at: driver.now.real,
-            slept: Duration::ZERO,
-            shortage: 0.0,
-        }
-    }
-
-    pub fn on_slept(&mut self, span: Duration) {
-        self.slept += span;
+        Self { buffer_bytes, traffic: (0, driver.now.real), tick: driver.tick }
     }
 
     /// The tick that follows a turn, if traffic flows.
-    pub fn after_turn(&mut self, driver: &Driver) -> Option<Duration> {
+    pub fn after_turn(&mut self, driver: &Driver, load: &Load) -> Option<Duration> {
         let (Now { real, time }, counters) = (driver.now, driver.transport.counters());
         let datagrams = counters.sent_datagrams + counters.received_datagrams;
         let is_flowing = datagrams > self.traffic.0
             && real
                 < std::mem::replace(&mut self.traffic, (datagrams, real)).1
                     + 2 * self.tick.max(driver.tick);
-        if real - self.reviewed_at >= REVIEW_GAP {
-            let elapsed = real - std::mem::replace(&mut self.reviewed_at, real);
-            self.shortage = shortage(std::mem::take(&mut self.slept), elapsed);
-        }
         let is_helped = driver.transport.helpers.is_active();
         if !is_helped && (!is_flowing || driver.transport.is_buffer_tight(time)) {
             self.tick = driver.tick;
@@ -88,21 +65,10 @@ impl Ticker {
             |bytes: f64| driver.clock.real(Duration::from_secs_f64(bytes / live.downlink()));
         let longest = time_for(BUFFER_SHARE * self.buffer_bytes).min(MAX_LENGTHENING * driver.tick);
         let lengthened =
-            driver.clock.real(live.affordable_delay()).max(longest.mul_f64(self.shortage));
+            driver.clock.real(live.affordable_delay()).max(longest.mul_f64(load.shortage()));
         self.tick = driver.tick.min(time_for(BATCH_BYTES)).max(lengthened.min(longest));
         Some(if is_helped { shortest.max(self.tick / HELPED_PART) } else { self.tick })
     }
-
-    /// True if the thread has time for work that another thread could do.
-    pub fn has_time(&self) -> bool {
-        self.shortage == 0.0
-    }
-}
-
-/// How short of CPU a thread is that has slept so long in a span, from 0 to 1.
-fn shortage(slept: Duration, elapsed: Duration) -> f64 {
-    let (busy, [low, high]) = (1.0 - slept.div_duration_f64(elapsed), SHORTAGE);
-    ((busy - low) / (high - low)).clamp(0.0, 1.0)
 }
 
 impl Driver {
@@ -134,17 +100,4 @@ fn wait<const N: usize>(mut fds: [PollFd<'_>; N], until: Instant) -> (bool, Dura
     let most = until.saturating_duration_since(began);
     poll(&mut fds, Timespec::try_from(most).ok().as_ref()).ok();
     (!fds[0].revents().is_empty(), began.elapsed().min(most))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_thread_is_short_of_cpu_by_the_time_in_which_it_does_not_sleep() {
-        let of = |busy: f64| shortage(REVIEW_GAP.mul_f64(1.0 - busy), REVIEW_GAP);
-        let [low, high] = SHORTAGE;
-        assert_eq!([0.0, low - 0.01, high + 0.01, 1.0].map(of), [0.0, 0.0, 1.0, 1.0]);
-        assert!((of(low.midpoint(high)) - 0.5).abs() < 0.01);
-    }
 }

@@ -1,7 +1,7 @@
 //! The threads that read, open and hash, or seal and send, for the [bypass](super::bypass).
 //!
-//! The network thread does that work itself while it keeps up, which costs the least CPU. Once it falls behind, it
-//! has helpers empty the socket and send its batches. Each starts when it is first needed. Those that read take
+//! The network thread does that work itself while it keeps up, which costs the least CPU. Once it falls behind or
+//! is busy, it has helpers empty the socket and send its batches. Each starts when it is first needed. Those that read take
 //! turns at the socket, and their results are collected in that order, so the protocol sees no reordering.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
@@ -25,6 +25,8 @@ pub const BEHIND_PACKETS: usize = 256;
 const HELP_SPAN: Duration = Duration::from_millis(10);
 /// Fewer packets than this take less time than waking a helper does.
 const MIN_SENT_PACKETS: usize = 24;
+/// A turn's batches go to one helper until it has so many packets, so that no other is woken for a few.
+const HELPING_PACKETS: usize = 192;
 /// Less than this in the socket is not worth waking a reader.
 const MIN_READ_BYTES: usize = 40_000;
 /// Another reader is woken for each so many bytes in the socket.
@@ -36,6 +38,10 @@ const MAX_UNCOLLECTED: usize = 4096;
 pub struct Helpers {
     max_threads: usize,
     until: Time,
+    /// True while the network thread has so much work that it should pass on all that it can.
+    pub is_network_busy: bool,
+    /// The helper that takes this turn's batches, and how many more packets it takes.
+    sender: Option<(usize, usize)>,
     threads: Vec<Helper>,
     reads: Arc<Reads>,
     /// The helper that was given each session's last batch.
@@ -88,9 +94,13 @@ impl Helpers {
         }
     }
 
+    fn is_wanted(&self, now: Time) -> bool {
+        now < self.until || (self.is_network_busy && self.may_help())
+    }
+
     /// Wakes as many readers as the socket has work for. Gives false if the network thread should read it itself.
     pub(super) fn read(&mut self, now: Now, wire: &Wire, openers: &Openers) -> bool {
-        if now.time >= self.until && !self.is_reading() {
+        if !self.is_wanted(now.time) && !self.is_reading() {
             return false;
         }
         let waiting_bytes = wire.socket().buffer_use().map_or(0, |buffer| buffer.used_bytes);
@@ -120,6 +130,17 @@ impl Helpers {
         done.reads.contains_key(&done.next)
     }
 
+    /// A turn has so many packets to send.
+    pub(super) fn begin_sending(&mut self, now: Time, wire: &Wire, packets: usize) {
+        self.note_load(now, packets);
+        let helper = match self.is_wanted(now) && packets >= MIN_SENT_PACKETS {
+            true => self.choose(Work::Send, wire),
+            // A reader is awake already.
+            false => self.threads.iter().position(|it| it.jobs(Work::Read) > it.jobs(Work::Send)),
+        };
+        self.sender = helper.map(|helper| (helper, HELPING_PACKETS));
+    }
+
     /// Sends a session's batch, here or on a helper. If it `follows` one that has yet to go, it takes the same one.
     pub(super) fn send(
         &mut self,
@@ -128,12 +149,16 @@ impl Helpers {
         (handle, batch): (ConnectionHandle, Batch),
         follows: bool,
     ) {
-        let is_worth_waking = now.time < self.until && batch.len() >= MIN_SENT_PACKETS;
-        let sender = match follows {
-            true => self.last_senders.get(&handle).copied(),
-            false if is_worth_waking => self.choose(Work::Send, wire),
-            // A reader is awake already.
-            false => self.threads.iter().position(|it| it.jobs(Work::Read) > it.jobs(Work::Send)),
+        if let Some((_, 0)) = self.sender {
+            self.sender = self.choose(Work::Send, wire).map(|helper| (helper, HELPING_PACKETS));
+        }
+        let sender = match (follows, &mut self.sender) {
+            (true, _) => self.last_senders.get(&handle).copied(),
+            (false, Some((helper, room))) => {
+                *room = room.saturating_sub(batch.len());
+                Some(*helper)
+            }
+            (false, None) => None,
         };
         let Some(sender) = sender else { return batch.send(now.real, wire) };
         self.last_senders.insert(handle, sender);

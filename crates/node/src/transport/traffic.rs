@@ -92,7 +92,8 @@ impl Transport {
     /// Sends the protocol's packets that wait in the sessions, or has helpers do that.
     pub(super) fn send_outgoing(&mut self, now: Now) {
         let sessions = self.active.iter().filter_map(|handle| self.sessions[handle.0].as_ref());
-        self.helpers.note_load(now.time, sessions.map(|session| session.outgoing.len()).sum());
+        let packets = sessions.map(|session| session.outgoing.len()).sum();
+        self.helpers.begin_sending(now.time, &self.wire, packets);
         for &handle in &self.active {
             let Some(session) = &mut self.sessions[handle.0] else { continue };
             let follows = session.bypass.as_ref().is_some_and(|bypass| bypass.outbox.is_busy());
