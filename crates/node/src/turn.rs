@@ -54,8 +54,17 @@ pub fn handle(host: &mut impl Host, input: Input) {
 /// Takes in what has arrived and sends what is ready. Says whether more may be waiting, in the
 /// socket or in the engine.
 pub fn exchange(host: &mut impl Host) -> bool {
+    receive(host) | respond(host)
+}
+
+/// The first half of an [`exchange`]. Says whether more may be waiting in the socket.
+pub(crate) fn receive(host: &mut impl Host) -> bool {
     limit_handshakes(host);
-    let more = host.receive();
+    host.receive()
+}
+
+/// Its second half. Says whether more may be waiting in the engine.
+pub(crate) fn respond(host: &mut impl Host) -> bool {
     let mut batch = 0;
     loop {
         while let Some(input) = host.poll_input() {
@@ -71,7 +80,7 @@ pub fn exchange(host: &mut impl Host) -> bool {
         }
         let is_unsent = transmit(host);
         // Sending can end a connection, which the engine must hear of before it sleeps.
-        let Some(input) = host.poll_input() else { return more || is_unsent };
+        let Some(input) = host.poll_input() else { return is_unsent };
         handle(host, input);
     }
 }

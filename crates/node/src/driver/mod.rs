@@ -109,9 +109,10 @@ impl Driver {
         let mut ticker = Ticker::new(&self);
         let mut load = Load::new(self.now.real);
         let mut log = Log::default();
+        let mut more = true;
         while !inbox.is_stopping() && self.refusal.is_none() {
             log.intercept();
-            let more = self.turn(&mut inbox);
+            more = self.turn(&mut inbox, more);
             load.review(self.now.real);
             // On a fast local network, a block would wait longer for helpers than they save.
             self.transport.helpers.is_network_busy =
@@ -153,10 +154,11 @@ impl Driver {
         refusal.map_or(Ok(()), Err)
     }
 
-    /// Does all that can be done now, and says whether more is waiting.
-    fn turn(&mut self, inbox: &mut Inbox) -> bool {
+    /// Does all that can be done now, and says whether more is waiting. `is_unfinished` is what the last turn said.
+    fn turn(&mut self, inbox: &mut Inbox, is_unfinished: bool) -> bool {
         self.now = self.clock.now();
-        if self.now.real >= self.next_chores {
+        let has_chores = self.now.real >= self.next_chores;
+        if has_chores {
             self.chores();
         }
         self.disk.check(self.now);
@@ -169,15 +171,25 @@ impl Driver {
             errand(self);
             errands += 1;
         }
-        self.tend_queries();
-        let more = turn::exchange(self);
+        let mut more = turn::receive(self);
+        // Many a tick brings nothing, and asking every part costs as much as a dozen packets do.
+        let has_news = is_unfinished || has_chores || errands > 0 || self.transport.has_received();
+        if has_news || self.now.time >= self.deadline() {
+            self.tend_queries();
+            more |= turn::respond(self);
+            self.start_work();
+            self.workers.rebuild_early(self.engine.swarm().live());
+        }
         if !more && !self.transport.helpers.is_active() {
             self.engine.on_flushed();
         }
-        self.start_work();
-        self.workers.rebuild_early(self.engine.swarm().live());
         self.transport.socket().flush(self.now.real);
         more || errands == inbox::CAPACITY
+    }
+
+    /// When the protocol or the transport has work, if nothing happens.
+    fn deadline(&self) -> Time {
+        self.engine.deadline().min(self.transport.deadline())
     }
 
     /// Tells the protocol something, and does what it asks in return.

@@ -80,8 +80,7 @@ impl Driver {
         let (has_errand, slept) = if let Some(tick) = tick {
             wait([errands], real + tick)
         } else {
-            let deadline = self.engine.deadline().min(self.transport.deadline());
-            let timer = real + self.clock.real((deadline - time).min(CHORE_INTERVAL));
+            let timer = real + self.clock.real((self.deadline() - time).min(CHORE_INTERVAL));
             let mut socket = self.transport.socket();
             let until = socket.sleep_until(timer.min(self.next_chores));
             wait([errands, PollFd::from_borrowed_fd(socket.fd(), PollFlags::IN)], until)

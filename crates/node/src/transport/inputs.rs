@@ -72,6 +72,10 @@ impl Inputs {
         self.fresh_packets = 0;
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty() && self.fresh.is_empty()
+    }
+
     /// True if the protocol has yet to hear that this peer has connected.
     pub fn has_connected(&self, peer: PeerId) -> bool {
         let is_news = |it: &Input| matches!(it, Input::Connected { peer: p, .. } if *p == peer);

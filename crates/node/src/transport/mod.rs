@@ -141,6 +141,7 @@ pub struct Transport {
     inputs: Inputs,
     /// It is empty between reads, and is kept for its memory.
     arrivals: Vec<Arrival>,
+    has_received: bool,
     openers: Openers,
     pub helpers: Helpers,
     /// True if every contact is near and the link is fast.
@@ -182,6 +183,7 @@ impl Transport {
             deadline: Time::NEVER,
             inputs: Inputs::default(),
             arrivals: Vec::new(),
+            has_received: false,
             openers: Openers::default(),
             helpers: Helpers::default(),
             is_fast_and_local: false,

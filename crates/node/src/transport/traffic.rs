@@ -28,6 +28,7 @@ impl Transport {
         if let Some(room_packets) = self.gauge.check(now.time, &**self.wire.socket(), datagrams) {
             self.inputs.push_back(Input::BufferFilling { room_packets });
         }
+        self.has_received = !arrivals.is_empty() || !self.inputs.is_empty();
         for arrival in arrivals.drain(..) {
             match arrival {
                 Arrival::Quic(route, datagram) => self.route(now, route, datagram),
@@ -41,6 +42,11 @@ impl Transport {
         }
         self.backlog_since = (more || has_readers).then(|| self.backlog_since.unwrap_or(now.time));
         more
+    }
+
+    /// False if the last [`receive`](Self::receive) has left nothing to tell the protocol, and nothing to send.
+    pub fn has_received(&self) -> bool {
+        self.has_received
     }
 
     /// Reads the socket on this thread. Says whether it may have more, and how many datagrams it had.
