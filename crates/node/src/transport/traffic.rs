@@ -28,6 +28,7 @@ impl Transport {
         if let Some(room_packets) = self.gauge.check(now.time, &**self.wire.socket(), datagrams) {
             self.inputs.push_back(Input::BufferFilling { room_packets });
         }
+        self.has_received = !arrivals.is_empty() || !self.inputs.is_empty();
         for arrival in arrivals.drain(..) {
             match arrival {
                 Arrival::Quic(route, datagram) => self.route(now, route, datagram),
@@ -41,6 +42,11 @@ impl Transport {
         }
         self.backlog_since = (more || has_readers).then(|| self.backlog_since.unwrap_or(now.time));
         more
+    }
+
+    /// False if the last [`receive`](Self::receive) has left nothing to tell the protocol, and nothing to send.
+    pub fn has_received(&self) -> bool {
+        self.has_received
     }
 
     /// Reads the socket on this thread. Says whether it may have more, and how many datagrams it had.
@@ -92,7 +98,8 @@ impl Transport {
     /// Sends the protocol's packets that wait in the sessions, or has helpers do that.
     pub(super) fn send_outgoing(&mut self, now: Now) {
         let sessions = self.active.iter().filter_map(|handle| self.sessions[handle.0].as_ref());
-        self.helpers.note_load(now.time, sessions.map(|session| session.outgoing.len()).sum());
+        let packets = sessions.map(|session| session.outgoing.len()).sum();
+        self.helpers.begin_sending(now.time, &self.wire, packets);
         for &handle in &self.active {
             let Some(session) = &mut self.sessions[handle.0] else { continue };
             let follows = session.bypass.as_ref().is_some_and(|bypass| bypass.outbox.is_busy());
