@@ -1,7 +1,8 @@
 //! A plan as the protocol sees it: a chain with its epochs, and each validator's settings.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use swell_node::{EpochFile, Turns, ValidatorSet};
 use swell_protocol::{
@@ -18,6 +19,7 @@ pub struct Chain {
     pub id: ChainId,
     /// Its validators, schedules and lanes. A validator's index in the plan is its `PeerId`.
     pub epochs: Vec<Arc<Epoch>>,
+    indexes: OnceLock<Arc<BTreeMap<PublicKey, usize>>>,
 }
 
 /// A schedule that says nothing of the slots after the last that has been named.
@@ -118,7 +120,7 @@ impl Chain {
             let set = set.taking(turns);
             epochs.push(Arc::new(set.into_epoch(epochs.last().map(|last| &**last))));
         }
-        Self { id: ChainId::named(Self::NAME), epochs }
+        Self { id: ChainId::named(Self::NAME), epochs, indexes: OnceLock::new() }
     }
 
     /// The epoch that a slot is in.
@@ -138,6 +140,12 @@ impl Chain {
         nodes.into_iter().map(key).collect()
     }
 
+    /// The index of each of the plan's nodes, by its key.
+    pub fn indexes(&self, plan: &Plan) -> Arc<BTreeMap<PublicKey, usize>> {
+        let keys = || Self::keys(plan, 0..plan.validators.len()).into_iter();
+        self.indexes.get_or_init(|| Arc::new(keys().zip(0..).collect())).clone()
+    }
+
     /// One validator's settings.
     pub fn config(&self, plan: &Plan, validator: usize, seed: [u8; 32]) -> Config {
         let key = SecretKey::from_bytes(plan.validators[validator].key_seed);
@@ -151,6 +159,9 @@ impl Chain {
             slots_follow_clock: plan.node.slots == Slots::Clock,
             max_up: plan.validators[validator].max_up_bps.map(|bps| bps as f64 / 8.0),
             max_down: plan.validators[validator].max_down_bps.map(|bps| bps as f64 / 8.0),
+            is_public: plan.is_public(),
+            serves_strangers: plan.is_public(),
+            max_serve: plan.node.serve_mbps.map(|mbps| mbps * 1e6 / 8.0),
             ..defaults
         }
     }

@@ -1,10 +1,15 @@
 //! The lab calls every node by its index in the plan. An engine has other names for some: a
-//! follower's upstreams are numbered from zero, and a node's followers and guests by their seats.
+//! follower's sources are numbered from zero, and a node's followers and guests by their places.
 //!
-//! Liars, probes and the simulator's network use the lab's names, and this translates around them.
+//! Liars, probes and the simulator's network use the lab's names, and this translates around them. Two followers may each
+//! be the other's source, and then have two connections. The one that the lower index dials has [`SECOND`] in its name.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
 
+use rustc_hash::FxHashMap;
+use swell_node::Places;
 use swell_protocol::wire::{Packet, Run};
 use swell_protocol::{
     Engine, Event, FollowerId, Input, Output, PeerId, PublicKey, Swarm, Time, live,
@@ -13,79 +18,141 @@ use swell_protocol::{
 use crate::chain::Chain;
 use crate::plan::Plan;
 
+/// No index and no engine's name has this bit.
+pub(crate) const SECOND: u32 = 1 << 24;
+
+/// The node at the other end of a connection with this name of the lab's.
+pub(crate) fn node_of(peer: PeerId) -> usize {
+    (peer.0 & !SECOND) as usize
+}
+
 /// Lets an engine be driven with the lab's names.
-pub fn to_lab(engine: Box<dyn Engine>, plan: &Plan, node: usize) -> Box<dyn Engine> {
-    rename(engine, plan, node, |lab, own| (lab, own))
+pub fn to_lab(engine: Box<dyn Engine>, world: (&Plan, &Chain), node: usize) -> Box<dyn Engine> {
+    rename(engine, world, node, Outside::Lab)
 }
 
-/// The reverse: lets a real node drive an engine that takes the lab's names.
-pub fn from_lab(engine: Box<dyn Engine>, plan: &Plan, node: usize) -> Box<dyn Engine> {
-    rename(engine, plan, node, |lab, own| (own, lab))
+/// Like [`to_lab`], and also decides which followers may connect, as a real node's transport does.
+pub(crate) fn to_simulator(
+    engine: Box<dyn Engine>,
+    world @ (plan, _): (&Plan, &Chain),
+    node: usize,
+) -> Box<dyn Engine> {
+    let places = Places::new(&Chain::keys(plan, plan.listed_at(node)), None, plan.is_public());
+    let (taken, refused) = Default::default();
+    rename(engine, world, node, Outside::Simulator(Door { places, taken, refused }))
 }
 
-/// The lab's name and the engine's, wherever they differ.
-fn pairs(plan: &Plan, node: usize) -> Vec<(PeerId, PeerId)> {
-    let upstreams = plan.validators[node].upstreams.iter().copied().zip((0..).map(PeerId));
-    let followers = plan.followers_of(node).zip((0..).map(|seat| FollowerId(seat).connection()));
-    upstreams.chain(followers).map(|(index, own)| (PeerId(index as u32), own)).collect()
+/// The reverse of [`to_lab`]: lets a real node drive an engine that takes the lab's names.
+pub fn from_lab(engine: Box<dyn Engine>, world: (&Plan, &Chain), node: usize) -> Box<dyn Engine> {
+    rename(engine, world, node, Outside::Node)
 }
 
-/// Orders the lab's name and the engine's own as the outer and the inner one.
-type Orient = fn(PeerId, PeerId) -> (PeerId, PeerId);
+/// What drives the renamed engine.
+enum Outside {
+    Lab,
+    Simulator(Door),
+    Node,
+}
 
-fn rename(inner: Box<dyn Engine>, plan: &Plan, node: usize, orient: Orient) -> Box<dyn Engine> {
+struct Door {
+    places: Places,
+    taken: BTreeSet<PeerId>,
+    /// The connections that are yet to be closed.
+    refused: Vec<PeerId>,
+}
+
+fn rename(
+    inner: Box<dyn Engine>,
+    (plan, chain): (&Plan, &Chain),
+    me: usize,
+    outside: Outside,
+) -> Box<dyn Engine> {
     if plan.followers().is_empty() {
         return inner;
     }
-    let is_closed = plan.is_follower(node);
-    // A follower's deputy is a validator, and a validator's guests are followers.
-    let others = if is_closed { 0..plan.followers().start } else { plan.followers() };
-    let names = others.clone().map(|index| PeerId(index as u32));
-    let by_key = Chain::keys(plan, others).into_iter().zip(names).collect();
-    let (planned, (assigned, inwards, outwards)) = (pairs(plan, node), Default::default());
-    let mut renamed =
-        Renamed { inner, orient, planned, assigned, by_key, inwards, outwards, is_closed };
-    renamed.index();
+    let (indexes, first_follower) = (chain.indexes(plan), plan.validator_count());
+    let (inwards, outwards) = Default::default();
+    let mut renamed = Renamed { inner, outside, me, first_follower, indexes, inwards, outwards };
+    for (&upstream, own) in plan.validators[me].upstreams.iter().zip((0..).map(PeerId)) {
+        renamed.pair(own, Some(upstream));
+    }
     Box::new(renamed)
 }
 
 struct Renamed {
     inner: Box<dyn Engine>,
-    orient: Orient,
-    planned: Vec<(PeerId, PeerId)>,
-    /// The lab's name of each guest or deputy, by the engine's.
-    assigned: BTreeMap<PeerId, PeerId>,
-    by_key: BTreeMap<PublicKey, PeerId>,
-    inwards: BTreeMap<PeerId, PeerId>,
-    outwards: BTreeMap<PeerId, PeerId>,
-    /// Whether it hears nobody else, as a follower's transport lets no validator in.
-    is_closed: bool,
+    outside: Outside,
+    me: usize,
+    first_follower: usize,
+    indexes: Arc<BTreeMap<PublicKey, usize>>,
+    inwards: FxHashMap<PeerId, PeerId>,
+    outwards: FxHashMap<PeerId, PeerId>,
 }
 
 impl Renamed {
-    /// As at a real node, a follower that has a seat of its own is not taken for a guest.
-    fn index(&mut self) {
-        let is_free = |lab: &PeerId| self.planned.iter().all(|(other, _)| other != lab);
-        let assigned =
-            self.assigned.iter().filter(|(_, lab)| is_free(lab)).map(|(&own, &lab)| (lab, own));
-        let pairs =
-            assigned.chain(self.planned.iter().copied()).map(|(lab, own)| (self.orient)(lab, own));
-        self.inwards = pairs.collect();
-        self.outwards = self.inwards.iter().map(|(&outer, &inner)| (inner, outer)).collect();
+    /// The lab's name of the connection to a node, which that node or this one has dialled.
+    fn lab_name(&self, node: usize, is_inbound: bool) -> PeerId {
+        let is_second = self.me.min(node) >= self.first_follower && (node < self.me) == is_inbound;
+        PeerId(node as u32 | if is_second { SECOND } else { 0 })
     }
 
-    /// `None` for a peer that the engine does not hear.
-    fn inner_of(&self, peer: PeerId) -> Option<PeerId> {
-        self.inwards.get(&peer).copied().or((!self.is_closed).then_some(peer))
+    /// The engine's `own` name now stands for this node, or for none.
+    fn pair(&mut self, own: PeerId, node: Option<usize>) {
+        let lab = node.map(|node| self.lab_name(node, FollowerId::of(own).is_some()));
+        let (labs, owns) = match self.outside {
+            Outside::Node => (&mut self.inwards, &mut self.outwards),
+            Outside::Lab | Outside::Simulator(_) => (&mut self.outwards, &mut self.inwards),
+        };
+        labs.remove(&own).and_then(|earlier| owns.remove(&earlier));
+        if let Some(lab) = lab {
+            owns.insert(lab, own).and_then(|earlier| labs.remove(&earlier));
+            labs.insert(own, lab);
+        }
     }
 
-    fn outer(&self, peer: PeerId) -> PeerId {
-        self.outwards.get(&peer).copied().unwrap_or(peer)
+    /// Validators call each other by the same names as the lab does.
+    fn translate(&self, names: &FxHashMap<PeerId, PeerId>, peer: PeerId) -> Option<PeerId> {
+        let is_shared = self.me.max(peer.index()) < self.first_follower;
+        if is_shared { Some(peer) } else { names.get(&peer).copied() }
+    }
+
+    /// A simulated connection is up. If a follower has dialled it, that gets a place or is turned away.
+    fn admit(&mut self, now: Time, peer: PeerId) -> bool {
+        let node = node_of(peer);
+        let is_inbound = node >= self.first_follower && peer == self.lab_name(node, true);
+        let (Outside::Simulator(door), true) = (&mut self.outside, is_inbound) else { return true };
+        let key = self.indexes.iter().find(|it| *it.1 == node).map(|it| *it.0);
+        let is_taken = |own| door.taken.contains(&own);
+        let address = SocketAddr::from((Ipv4Addr::from_bits(10 << 24 | node as u32), 7400));
+        let own = key.and_then(|key| door.places.take(key, is_taken));
+        let Some((own, newcomer)) =
+            own.zip(own.and_then(|it| door.places.newcomer(it, address, is_taken)))
+        else {
+            door.refused.push(peer);
+            self.inwards.remove(&peer).and_then(|own| self.outwards.remove(&own));
+            return false;
+        };
+        door.taken.insert(own);
+        self.handle(now, live::Input::Newcomer(own, newcomer).into());
+        true
+    }
+
+    fn on_closed(&mut self, own: PeerId) {
+        if let Outside::Simulator(door) = &mut self.outside {
+            door.taken.remove(&own);
+        }
     }
 }
 
 impl Engine for Renamed {
     fn handle(&mut self, now: Time, mut input: Input) {
+        match input {
+            Input::Live(live::Input::Connected { peer, .. }) if !self.admit(now, peer) => return,
+            Input::Live(live::Input::Newcomer(own, newcomer)) => {
+                self.pair(own, self.indexes.get(&newcomer.key).copied())
+            }
+            _ => {}
+        }
         if let Input::Live(
             live::Input::Connected { peer, .. }
             | live::Input::Disconnected(peer)
@@ -94,33 +161,56 @@ impl Engine for Renamed {
             | live::Input::Overhead { peer: Some(peer), .. },
         ) = &mut input
         {
-            let Some(inner) = self.inner_of(*peer) else { return };
+            let Some(inner) = self.translate(&self.inwards, *peer) else { return };
             *peer = inner;
+        }
+        if let Input::Live(live::Input::Disconnected(own)) = input {
+            self.on_closed(own);
         }
         self.inner.handle(now, input);
     }
 
     fn handle_run(&mut self, now: Time, peer: PeerId, run: Run) {
-        if let Some(peer) = self.inner_of(peer) {
+        if let Some(peer) = self.translate(&self.inwards, peer) {
             self.inner.handle_run(now, peer, run);
         }
     }
 
     fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)> {
-        self.inner.poll_transmit(now).map(|(peer, packet)| (self.outer(peer), packet))
+        loop {
+            let (peer, packet) = self.inner.poll_transmit(now)?;
+            if let Some(peer) = self.translate(&self.outwards, peer) {
+                return Some((peer, packet));
+            }
+        }
     }
 
     fn poll_output(&mut self) -> Option<Output> {
+        if let Outside::Simulator(door) = &mut self.outside
+            && let Some(peer) = door.refused.pop()
+        {
+            return Some(Output::Live(live::Output::Close(peer)));
+        }
         let mut output = self.inner.poll_output()?;
+        match (&output, &mut self.outside) {
+            (&Output::Live(live::Output::Close(own)), _) => self.on_closed(own),
+            (&Output::Live(live::Output::Assign(own, node)), _)
+                if FollowerId::of(own).is_none() =>
+            {
+                self.pair(own, node.and_then(|(key, _)| self.indexes.get(&key).copied()))
+            }
+            (&Output::Live(live::Output::Assign(own, node)), Outside::Simulator(door)) => {
+                door.places.assign_guest(own, node.map(|(key, _)| key))
+            }
+            _ => {}
+        }
         if let Output::Live(live::Output::Dial(peer) | live::Output::Close(peer))
         | Output::Event(Event::Banned(peer, _)) = &mut output
         {
-            *peer = self.outer(*peer);
-        }
-        if let Output::Live(live::Output::Assign(own, key)) = output {
-            self.assigned.remove(&own);
-            self.assigned.extend(key.and_then(|key| Some((own, *self.by_key.get(&key)?))));
-            self.index();
+            let Some(outer) = self.translate(&self.outwards, *peer) else {
+                return self.poll_output();
+            };
+            *peer = outer;
         }
         Some(output)
     }

@@ -448,3 +448,11 @@ impl Effects {
 pub fn assert_near(value: f64, expected: f64) {
     assert!((value - expected).abs() <= expected.abs() * 1e-3, "{value} is not {expected}");
 }
+
+/// A follower's first message: it wants every header, and these stripes.
+pub fn subscription(stripes: crate::wire::relay::Stripes) -> crate::wire::Message {
+    use crate::wire::relay::{Relay, Share, Subscription};
+    let (unseated, wants_headers) = (Share::part_of(stripes), true);
+    let subscription = Subscription { number: 1, unseated, wants_headers, ..Default::default() };
+    Relay::Subscribe { subscription }.into()
+}

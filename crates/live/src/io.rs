@@ -1,5 +1,6 @@
 //! What the live path exchanges with its driver.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -25,6 +26,28 @@ pub enum Cut {
     Never,
 }
 
+/// Who has been let in as a follower.
+#[derive(Clone, Copy, Debug)]
+pub struct Newcomer {
+    /// The key that it has proved.
+    pub key: PublicKey,
+    /// Where it has proved that.
+    pub address: SocketAddr,
+    /// On which terms.
+    pub welcome: Welcome,
+}
+
+/// The terms on which a follower is let in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Welcome {
+    /// The operator has named its key.
+    Listed,
+    /// It has one of the places for strangers.
+    Open,
+    /// Nearly all of those are taken. It may ask for seats and referrals, and then it or another stranger must go.
+    Brief,
+}
+
 /// Something that has happened in the transport, the codec or a proposer's client.
 #[derive(Clone, Debug)]
 pub enum Input {
@@ -38,6 +61,10 @@ pub enum Input {
         /// The highest of [`VERSIONS`](crate::wire::VERSIONS) that the peer speaks too.
         version: u8,
     },
+    /// Says who has this follower's connection. It comes just before that is [`Connected`](Self::Connected).
+    Newcomer(PeerId, Newcomer),
+    /// The operator has changed [`Config::serves_strangers`](crate::Config::serves_strangers).
+    ServesStrangers(bool),
     /// A connection ended, or a dial failed. Every [`Output::Dial`] ends in this or in `Connected`
     /// within a few seconds. It need not follow an [`Output::Close`].
     Disconnected(PeerId),
@@ -145,6 +172,7 @@ impl Input {
     pub(crate) fn connection(&self) -> Option<PeerId> {
         match *self {
             Self::Connected { peer, .. }
+            | Self::Newcomer(peer, _)
             | Self::Disconnected(peer)
             | Self::Packet(peer, _)
             | Self::Malformed(peer) => Some(peer),
@@ -161,8 +189,9 @@ pub enum Output {
     /// Close the connection to this peer.
     Close(PeerId),
     /// This connection now belongs to this key, or to none. A follower's connection lets that key in as a guest.
-    /// Any other is a follower's deputy, which is dialled at its address in the roster.
-    Assign(PeerId, Option<PublicKey>),
+    /// Any other is a source that a follower has found. It is dialled at the address, if the driver's
+    /// [policy](crate::DialPolicy) allows that, and with no address by the roster.
+    Assign(PeerId, Option<(PublicKey, Option<SocketAddr>)>),
     /// Run [`swell_codec::rebuild`] on these k chunks, and answer with [`Input::Rebuilt`]. They are
     /// of a block or of a blob.
     Rebuild(BlockId, Commitment, Pieces),

@@ -63,7 +63,7 @@ mod watchers;
 
 pub use crate::capacity::FAST_LINK;
 pub use coalescing::Coalescing;
-pub use io::{Cut, Input, Output};
+pub use io::{Cut, Input, Newcomer, Output, Welcome};
 pub use router::Live;
 // The parts name the shared types as `crate::Header` and so on.
 use swell_types::*;

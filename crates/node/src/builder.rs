@@ -131,11 +131,13 @@ impl Builder {
         builder.items.compress = file.compress.unwrap_or(builder.items.compress);
         builder.coding_threads = file.coding_threads.unwrap_or(builder.coding_threads);
         builder.tick = file.tick_us.map_or(builder.tick, Duration::from_micros);
+        builder.config.max_serve = file.serve_mbps.map(|mbps| mbps * BYTES_PER_MBIT);
+        builder.following.other_followers = file.other_followers;
         Ok(builder
             .advertise(&file.advertise)
+            .public(roster.public)
             .follow(file.upstreams.clone())
-            .followers(file.followers.clone())
-            .other_followers(file.other_followers.unwrap_or(0)))
+            .followers(file.followers.clone()))
     }
 
     /// Adds the validator set that follows. A node needs all those of the retained slots, and itself
@@ -220,8 +222,8 @@ impl Builder {
     }
 
     /// Makes it a follower: a node outside the roster, which gets every block from these upstreams
-    /// and checks it as a validator does. One that works is enough. Each must [serve](Self::followers)
-    /// this node's key, and may be a follower itself.
+    /// and the nodes that they refer it to, and checks it as a validator does. One that works is enough. Each must
+    /// [serve](Self::followers) this node's key or strangers, and may be a follower itself.
     ///
     /// Tell it of slots, proposers and validator sets as you would a validator, or have it
     /// [trust its upstreams](Self::trust_upstreams). It cannot publish.
@@ -254,9 +256,24 @@ impl Builder {
         self
     }
 
-    /// Also serves so many followers at a time whatever their keys, as they come.
+    /// Also serves so many followers at a time whatever their keys, as they come. The default is none,
+    /// unless the network is [public](Self::public). A follower that serves any relays one stripe for the whole network.
     pub fn other_followers(mut self, count: usize) -> Self {
-        self.following.other_followers = count;
+        self.following.other_followers = Some(count);
+        self
+    }
+
+    /// Says that anybody may follow this network. Every node then serves strangers, unless it is given a number of
+    /// [others](Self::other_followers), and a follower takes its blocks from whichever nodes are best placed.
+    pub fn public(mut self, is_public: bool) -> Self {
+        self.config.is_public = is_public;
+        self
+    }
+
+    /// The most that it sends to all followers together, in Mbit/s on the wire. By default they may have all that
+    /// validators leave of its uplink.
+    pub fn serve_mbps(mut self, mbps: f64) -> Self {
+        self.config.max_serve = Some(mbps * BYTES_PER_MBIT);
         self
     }
 

@@ -114,6 +114,9 @@ pub struct ConfigFile {
     /// See [`Builder::other_followers`](crate::Builder::other_followers).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub other_followers: Option<usize>,
+    /// See [`Builder::serve_mbps`](crate::Builder::serve_mbps).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub serve_mbps: Option<f64>,
     /// See [`Builder::guard`](crate::Builder::guard).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub guard: Option<GuardSetting>,
@@ -180,6 +183,7 @@ impl ConfigFile {
             keep_slots: None,
             followers: Vec::new(),
             other_followers: None,
+            serve_mbps: None,
             guard: None,
             guard_dir: None,
             guard_id_file: None,
@@ -259,6 +263,9 @@ pub struct RosterFile {
     pub retained_slots: Option<u64>,
     /// The longest block that is published or relayed.
     pub max_block_bytes: u64,
+    /// See [`Builder::public`](crate::Builder::public).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub public: bool,
     /// The validator sets, oldest first. More can be given to a running node.
     #[serde(rename = "epoch")]
     pub epochs: Vec<EpochFile>,

@@ -254,8 +254,8 @@ async fn reload_followers(node: &Node, in_use: &mut ConfigFile, file: &ConfigFil
     if (&file.followers, file.other_followers) == (&in_use.followers, in_use.other_followers) {
         return;
     }
-    let others = file.other_followers.unwrap_or(0);
-    match node.set_followers(file.followers.clone(), others).await {
+    let others = file.other_followers;
+    match node.assign_places(file.followers.clone(), others).await {
         Ok(()) => {
             (in_use.followers, in_use.other_followers) =
                 (file.followers.clone(), file.other_followers);

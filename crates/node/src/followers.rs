@@ -2,16 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::net::SocketAddr;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
-use swell_protocol::live::Live;
+use swell_protocol::live::{Live, Newcomer, Welcome};
 use swell_protocol::{BadAddress, BadKey, FollowerId, PeerId, PublicKey, check_address};
 
 use crate::validators::ValidatorSet;
 
 /// Every follower is looked at for each packet that any of them is sent. Serve more in tiers.
-const MAX_FOLLOWERS: usize = 256;
+pub const MAX_FOLLOWERS: usize = 256;
+/// In a public network a node has so many places for strangers, unless its operator gives a number. That is twice the most
+/// seats, since followers try several sources for each that they keep.
+const PUBLIC_PLACES: usize = 128;
+/// One in so many of those is only for brief visits, so that a full node can still refer newcomers to others.
+const BRIEF_PART: usize = 4;
 
 /// A node that a follower gets its blocks from. It is written `KEY`, or `KEY@HOST:PORT`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,7 +109,7 @@ pub enum BadFollowing {
 pub(crate) struct Following {
     pub upstreams: Vec<Upstream>,
     pub followers: Vec<PublicKey>,
-    pub other_followers: usize,
+    pub other_followers: Option<usize>,
 }
 
 impl Following {
@@ -114,7 +120,7 @@ impl Following {
             return Err(BadFollowing::Upstreams);
         }
         self.upstreams.iter().try_for_each(|it| check_key(&it.key))?;
-        check_followers(&self.followers, self.other_followers)
+        check_followers(&self.followers, self.other_followers.unwrap_or(0))
     }
 
     /// Warns of upstreams that cannot be dialled. One is enough, and a later set may have the others.
@@ -126,10 +132,8 @@ impl Following {
         }
     }
 
-    pub fn seats(&self) -> Seats {
-        let mut seats = Seats::default();
-        seats.assign(&self.followers, self.other_followers, |_| false);
-        seats
+    pub fn places(&self, is_public: bool) -> Places {
+        Places::new(&self.followers, self.other_followers, is_public)
     }
 }
 
@@ -144,7 +148,7 @@ fn check_key(key: &PublicKey) -> Result<(), BadFollowing> {
 
 /// Who may have one [`FollowerId`].
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Seat {
+enum Place {
     /// Only this key, which the operator has named.
     Listed(PublicKey),
     /// Any key. This one has it, or had it last.
@@ -153,7 +157,7 @@ enum Seat {
     Closed,
 }
 
-impl Seat {
+impl Place {
     fn key(self) -> Option<PublicKey> {
         match self {
             Self::Listed(key) | Self::Open(Some(key)) => Some(key),
@@ -162,48 +166,65 @@ impl Seat {
     }
 }
 
-/// The seats, by [`FollowerId`].
+/// Who may connect as a follower, by [`FollowerId`].
 #[derive(Default)]
-pub(crate) struct Seats {
-    own: Vec<Seat>,
+pub struct Places {
+    is_public: bool,
+    /// A stranger's visit is brief if more than so many have places.
+    lasting: usize,
+    /// The place that was last given to a stranger. They go round, since each has an allowance of connections.
+    last_taken: usize,
+    own: Vec<Place>,
     /// The guests that the protocol has admitted, by their connections.
     guests: BTreeMap<PeerId, PublicKey>,
 }
 
-fn connection(seat: usize) -> PeerId {
-    FollowerId(seat as u16).connection()
+fn connection(place: usize) -> PeerId {
+    FollowerId(place as u16).connection()
 }
 
-impl Seats {
-    /// Makes a seat for each `listed` key, and so many for `others`. A follower that is connected keeps its
-    /// seat while there is room for it. Gives the connections of those that have lost theirs.
+impl Places {
+    /// The places of a node that has no connection yet.
+    pub fn new(listed: &[PublicKey], others: Option<usize>, is_public: bool) -> Self {
+        let mut places = Self { is_public, ..Self::default() };
+        places.assign(listed, others, |_| false);
+        places
+    }
+
+    /// Makes a place for each `listed` key, and so many for `others`: by default none, unless the network is
+    /// public. A follower that is connected keeps its
+    /// place while there is room for it. Gives the connections of those that have lost theirs.
     pub fn assign(
         &mut self,
         listed: &[PublicKey],
-        mut others: usize,
+        others: Option<usize>,
         is_taken: impl Fn(PeerId) -> bool,
     ) -> Vec<PeerId> {
-        let (mut waiting, mut unseated) = (BTreeSet::from_iter(listed), Vec::new());
-        for (at, seat) in self.own.iter_mut().enumerate() {
-            *seat = match seat.key() {
-                Some(key) if waiting.remove(&key) => Seat::Listed(key),
+        let room = if self.is_public { MAX_FOLLOWERS.saturating_sub(listed.len()) } else { 0 };
+        let public = PUBLIC_PLACES.min(room);
+        self.lasting = others.unwrap_or(public - public / BRIEF_PART);
+        let mut others = others.unwrap_or(public);
+        let (mut waiting, mut displaced) = (BTreeSet::from_iter(listed), Vec::new());
+        for (at, place) in self.own.iter_mut().enumerate() {
+            *place = match place.key() {
+                Some(key) if waiting.remove(&key) => Place::Listed(key),
                 Some(key) if others > 0 && is_taken(connection(at)) => {
                     others -= 1;
-                    Seat::Open(Some(key))
+                    Place::Open(Some(key))
                 }
                 _ => {
-                    unseated.push(connection(at));
-                    Seat::Closed
+                    displaced.push(connection(at));
+                    Place::Closed
                 }
             };
         }
-        let open = std::iter::repeat_n(Seat::Open(None), others);
-        let mut new = waiting.into_iter().copied().map(Seat::Listed).chain(open);
-        for closed in self.own.iter_mut().filter(|seat| **seat == Seat::Closed) {
-            *closed = new.next().unwrap_or(Seat::Closed);
+        let open = std::iter::repeat_n(Place::Open(None), others);
+        let mut new = waiting.into_iter().copied().map(Place::Listed).chain(open);
+        for closed in self.own.iter_mut().filter(|place| **place == Place::Closed) {
+            *closed = new.next().unwrap_or(Place::Closed);
         }
         self.own.extend(new);
-        unseated
+        displaced
     }
 
     /// Gives a guest's connection to this key, or to none.
@@ -214,27 +235,50 @@ impl Seats {
 
     /// The connection that a follower gets, if any. Nobody is pushed out for it.
     pub fn take(&mut self, key: PublicKey, is_taken: impl Fn(PeerId) -> bool) -> Option<PeerId> {
-        if let Some(own) = self.own.iter().position(|seat| seat.key() == Some(key)) {
+        if let Some(own) = self.own.iter().position(|place| place.key() == Some(key)) {
             return Some(connection(own));
         }
         if let Some((&guest, _)) = self.guests.iter().find(|&(_, &guest)| guest == key) {
             return Some(guest);
         }
         let is_free =
-            |&at: &usize| matches!(self.own[at], Seat::Open(_)) && !is_taken(connection(at));
-        let free = (0..self.own.len()).find(is_free)?;
-        self.own[free] = Seat::Open(Some(key));
+            |&at: &usize| matches!(self.own[at], Place::Open(_)) && !is_taken(connection(at));
+        let free = (self.last_taken + 1..self.own.len()).chain(0..self.own.len()).find(is_free)?;
+        self.last_taken = free;
+        self.own[free] = Place::Open(Some(key));
         Some(connection(free))
+    }
+
+    /// What the protocol is told of the follower that has just got this connection, from this address.
+    pub fn newcomer(
+        &self,
+        peer: PeerId,
+        address: SocketAddr,
+        is_taken: impl Fn(PeerId) -> bool,
+    ) -> Option<Newcomer> {
+        let is_stranger = |&(at, place): &(usize, &Place)| {
+            matches!(place, Place::Open(_)) && connection(at) != peer && is_taken(connection(at))
+        };
+        let is_full = || self.own.iter().enumerate().filter(is_stranger).count() >= self.lasting;
+        let (key, welcome) = match self.own.get(usize::from(FollowerId::of(peer)?.0)) {
+            Some(&Place::Listed(key)) => (key, Welcome::Listed),
+            Some(place) => (place.key()?, if is_full() { Welcome::Brief } else { Welcome::Open }),
+            None => (*self.guests.get(&peer)?, Welcome::Open),
+        };
+        Some(Newcomer { key, address, welcome })
     }
 
     /// Whether some are for keys that the operator has not named.
     pub fn are_open(&self) -> bool {
-        self.own.iter().any(|seat| matches!(seat, Seat::Open(_)))
+        self.own.iter().any(|place| matches!(place, Place::Open(_)))
     }
 
     /// The keys that the operator has named.
     pub fn listed(&self) -> impl Iterator<Item = PublicKey> {
-        self.own.iter().filter(|seat| matches!(seat, Seat::Listed(_))).filter_map(|seat| seat.key())
+        self.own
+            .iter()
+            .filter(|place| matches!(place, Place::Listed(_)))
+            .filter_map(|place| place.key())
     }
 }
 
@@ -243,18 +287,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_new_list_unseats_only_those_for_whom_there_is_no_room() {
+    fn a_new_list_displaces_only_those_for_whom_there_is_no_room() {
         let [a, b, c, d] = [1, 2, 3, 4].map(|byte| PublicKey([byte; 32]));
-        let mut seats = Seats::default();
-        seats.assign(&[a, b], 1, |_| false);
-        let [of_a, of_b, of_c] = [a, b, c].map(|key| seats.take(key, |_| false).unwrap());
-        assert_eq!(seats.take(d, |_| true), None);
+        let mut places = Places::default();
+        places.assign(&[a, b], Some(1), |_| false);
+        let [of_a, of_b, of_c] = [a, b, c].map(|key| places.take(key, |_| false).unwrap());
+        assert_eq!(places.take(d, |_| true), None);
 
-        // One is no longer listed and finds an open seat, and a stranger is listed now.
-        assert_eq!(seats.assign(&[b, c], 1, |_| true), []);
-        assert_eq!([a, b, c].map(|key| seats.take(key, |_| true)), [of_a, of_b, of_c].map(Some));
-        assert_eq!(seats.assign(&[d, c, d], 0, |_| true), [of_a, of_b]);
-        assert_eq!([a, b, d].map(|key| seats.take(key, |_| false)), [None, None, Some(of_a)]);
-        assert_eq!((seats.own.len(), seats.are_open()), (3, false));
+        // One is no longer listed and finds an open place, and a stranger is listed now.
+        assert_eq!(places.assign(&[b, c], Some(1), |_| true), []);
+        assert_eq!([a, b, c].map(|key| places.take(key, |_| true)), [of_a, of_b, of_c].map(Some));
+        assert_eq!(places.assign(&[d, c, d], Some(0), |_| true), [of_a, of_b]);
+        assert_eq!([a, b, d].map(|key| places.take(key, |_| false)), [None, None, Some(of_a)]);
+        assert_eq!((places.own.len(), places.are_open()), (3, false));
     }
 }

@@ -98,6 +98,8 @@ pub use event::Event;
 pub use event_log::{EventId, Events};
 pub use feed::{FeedBlock, FeedGap, FeedItem, FeedOutage, FeedReader, FeedRequest, GapReason};
 pub use followers::{BadFollowing, Upstream};
+#[doc(hidden)]
+pub use followers::{MAX_FOLLOWERS, Places};
 pub use guards::{GuardInit, GuardSetupError};
 pub use handle::{
     Abandonment, DrainStatus, Node, Outcome, StreamEnd, StreamPart, StreamReader, StreamWriter,

@@ -125,7 +125,7 @@ fn link_confidence(Status { swarm, .. }: &Status) -> IntGaugeVec {
 }
 
 #[rustfmt::skip]
-fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 37] {
+fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 40] {
     let Status { swarm, store, items, .. } = status;
     let provided = swarm.lanes.iter().filter(|lane| lane.provider.is_some()).count();
     let silent = swarm.peers.iter().filter(|peer| peer.silent).count();
@@ -149,6 +149,9 @@ fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 37] {
         ("subscribed_lanes", "Other lanes for which the node has a provider", provided as f64),
         ("subscribers", "Peers that take this node's lane from it", swarm.subscribers as f64),
         ("followers", "Followers that this node is serving", swarm.followers as f64),
+        ("seats", "Stripes of each block that this node can push to followers at the recent peak load", swarm.seats.into()),
+        ("free_seats", "Those of its seats that no follower has", swarm.free_seats.into()),
+        ("sources", "Nodes at which a follower has seats", swarm.sources.len() as f64),
         ("upstreams", "A follower's upstreams that answer", swarm.upstreams.iter().flat_map(|it| it.rtt_ms).count() as f64),
         ("uplink_bytes_per_second", "What the uplink is believed to carry", swarm.up_mbps * BYTES_PER_MBIT),
         ("downlink_bytes_per_second", "What the downlink is believed to carry", swarm.down_mbps * BYTES_PER_MBIT),

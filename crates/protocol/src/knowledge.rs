@@ -56,9 +56,9 @@ impl<'a> Knowledge<'a> {
         if let Some(cause) = standby.or_else(|| self.disagreement()).or_else(|| self.disk_fault()) {
             return Err(cause);
         }
-        // Blocks that are certified beyond a cut have shares that this node does not hold.
+        // Blocks that are certified beyond a cut have shares that this node does not hold. A follower does not hear of them.
         let is_cut_off =
-            self.custody.view().is_partitioned && !self.is_follower && !quorum::is_own(members);
+            self.custody.view().is_partitioned && (self.is_follower || !quorum::is_own(members));
         let symptom = first([
             (custodian.is_paused(self.now), Reason::Paused),
             (is_cut_off, Reason::NoQuorum),

@@ -103,9 +103,12 @@ pub struct Settings {
     /// Serve the followers with these keys
     #[arg(long, env = "SWELL_FOLLOWERS", value_name = "LIST", value_delimiter = ',')]
     followers: Option<Vec<swell_node::PublicKey>>,
-    /// Also serve so many followers at a time, whatever their keys [default: 0]
+    /// Also serve so many followers at a time, whatever their keys [default: 0, or 128 if the roster is public]
     #[arg(long, env = "SWELL_OTHER_FOLLOWERS", value_name = "N")]
     other_followers: Option<usize>,
+    /// The most that all followers together are sent, in Mbit/s [default: what validators leave of the uplink]
+    #[arg(long, env = "SWELL_SERVE_MBPS", value_name = "MBPS")]
+    serve_mbps: Option<f64>,
     /// What must allow a signature: peers, local, or etcd://HOST:PORT,… (etcds:// for TLS) [default: peers]
     #[arg(long, env = "SWELL_GUARD", value_name = "GUARD")]
     guard: Option<GuardSetting>,
@@ -164,6 +167,7 @@ impl Settings {
             keep_slots: self.keep_slots.or(file.keep_slots),
             followers: self.followers.unwrap_or(file.followers),
             other_followers: self.other_followers.or(file.other_followers),
+            serve_mbps: self.serve_mbps.or(file.serve_mbps),
             guard: self.guard.or(file.guard),
             guard_dir: self.guard_dir.or(file.guard_dir),
             guard_id_file: self.guard_id_file.or(file.guard_id_file),

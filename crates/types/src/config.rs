@@ -78,6 +78,12 @@ pub struct Config {
     pub keep_slots: u64,
     /// The wall clock at the start. It orders this node's tips after those of its earlier processes.
     pub started_unix_ms: u64,
+    /// True if the roster lets strangers follow, so that a follower looks for seats at every validator.
+    pub is_public: bool,
+    /// True if keys that the operator has not named may follow this node. A follower then becomes a relay, if it can be dialled.
+    pub serves_strangers: bool,
+    /// The most that it sends to followers, in bytes a second on the wire.
+    pub max_serve: Option<f64>,
     /// The features that it offers and requires on each link, and the name of its build.
     pub hello: crate::wire::Hello,
     /// Seeds every random choice. Peers should not be able to guess it.
@@ -120,6 +126,9 @@ impl Config {
             trusts_upstreams: false,
             keep_slots: 0,
             started_unix_ms: 0,
+            is_public: false,
+            serves_strangers: false,
+            max_serve: None,
             hello: crate::wire::Hello::of_this_build(),
             seed,
         }

@@ -67,6 +67,15 @@ pub struct Status {
     /// How many followers it is serving.
     #[serde(default)]
     pub followers: usize,
+    /// How many stripes of each block it can push to followers at the recent peak load.
+    #[serde(default)]
+    pub seats: u32,
+    /// How many of those nobody has. If all relays have none, followers that join must wait for their blocks.
+    #[serde(default)]
+    pub free_seats: u32,
+    /// The nodes at which a follower has seats: upstreams, other validators and relays.
+    #[serde(default)]
+    pub sources: Vec<UpstreamStatus>,
     /// Whom it follows. A validator follows nobody.
     #[serde(default)]
     pub upstreams: Vec<UpstreamStatus>,

@@ -1161,7 +1161,8 @@ fn fuzz(g: &mut Gang, a: &[String]) {
     use rand::{Rng, SeedableRng};
     use swell_protocol::{
         Aggregate, Binding, Slice, Threshold,
-        wire::{Reach, SignedReceipt, Stripe},
+        wire::relay::{Portion, Stripes},
+        wire::{Reach, SignedReceipt},
     };
     let r = &std::cell::RefCell::new(rand_chacha::ChaCha8Rng::seed_from_u64(a[0].parse().unwrap()));
     let below = |n: u64| r.borrow_mut().random_range(0..n.max(1));
@@ -1699,7 +1700,7 @@ fn fuzz(g: &mut Gang, a: &[String]) {
                     },
                     25 => Message::LimitTrains(num() as u32),
                     26 => Message::Window(num() as u16),
-                    27 => Message::Follow(id(), Stripe { index: num() as u8, count: num() as u8 }),
+                    27 => Message::Follow(id(), Box::new(Portion { count: num() as u32, stripes: Stripes(num() as u16), ..*Portion::all() })),
                     28 => Message::Reserve(id(), flip()),
                     29 => Message::Extra(id(), num() as i16),
                     30 => Message::WantSlices(slot(), some_key(), num() as u32),

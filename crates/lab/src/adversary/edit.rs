@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use rand::Rng;
 use swell_codec::Commitment;
-use swell_protocol::wire::{Hop, Message, Packet, PieceId, Stamp, Stripe};
+use swell_protocol::wire::relay::Portion;
+use swell_protocol::wire::{Hop, Message, Packet, PieceId, Stamp};
 use swell_protocol::{BlobHeader, BlockId, Header, IndexSet, Swarm};
 
 use super::control;
@@ -180,7 +181,7 @@ fn lie(packet: &mut Packet, field: Field, told: impl Fn(f64) -> f64) {
             (Field::SetEnd, Message::Want { chunks, .. } | Message::Holding(_, chunks)) => {
                 set(chunks);
             }
-            (Field::SetEnd, Message::Follow(_, stripe)) => *stripe = Stripe { index: 0, count: 1 },
+            (Field::SetEnd, Message::Follow(_, portion)) => *portion = Portion::all(),
             (Field::SetEnd, Message::Whom(reach) | Message::Reached(reach)) => {
                 set(&mut reach.positions)
             }

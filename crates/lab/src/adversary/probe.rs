@@ -169,7 +169,7 @@ impl Probed {
         }
         if let Some(is_good) = packet.piece.as_ref().and_then(|piece| self.check(peer, piece)) {
             let mut findings = locked(&self.probe.findings);
-            let found = findings.entry(peer.index()).or_default();
+            let found = findings.entry(crate::naming::node_of(peer)).or_default();
             found.checked += 1;
             found.bad += u64::from(!is_good);
         }

@@ -10,6 +10,7 @@ use rand::Rng;
 use swell_protocol::{BlockId, Epoch, PeerId, PublicKey, SecretKey, Slot, Time};
 
 use crate::chain::Chain;
+use crate::naming::node_of;
 use crate::plan::{Behaviour, Block, Plan};
 use crate::scenario::{Field, Tactic, Topic, Victims};
 
@@ -146,7 +147,7 @@ impl Role {
     }
 
     pub fn key_of(&self, peer: PeerId) -> PublicKey {
-        SecretKey::from_bytes(self.key_seeds[peer.index()]).public()
+        SecretKey::from_bytes(self.key_seeds[node_of(peer)]).public()
     }
 
     /// The key of a validator, drawn at random.
@@ -161,11 +162,11 @@ impl Role {
     }
 
     pub fn is_fellow(&self, peer: PeerId) -> bool {
-        self.fellows[peer.index()]
+        self.fellows[node_of(peer)]
     }
 
     pub fn is_honest(&self, peer: PeerId) -> bool {
-        self.honest[peer.index()]
+        self.honest[node_of(peer)]
     }
 
     /// Its own block for this slot, if that is crooked.
@@ -225,7 +226,7 @@ impl Role {
 
     #[inline]
     fn hits(&self, order: &Order, peer: PeerId) -> bool {
-        order.marked[peer.index()]
+        order.marked[node_of(peer)]
             && match order.tactic.on {
                 Victims::Proposer => self.proposers.contains(&peer),
                 Victims::Mates => {

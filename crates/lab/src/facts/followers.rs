@@ -29,7 +29,8 @@ impl Facts<'_> {
     }
 
     /// The (follower, block) pairs that are timed: those with a way to a validator that is timed
-    /// itself. The proposer is not one, since its cap may leave nothing for followers.
+    /// itself. The proposer is not one, since its cap may leave nothing for followers. In a public network every live and
+    /// honest follower has a way, and otherwise only its upstreams give one.
     pub fn followed(&self) -> Vec<Followed> {
         let mut pairs = Vec::new();
         for (block, delivery) in self.deliveries.iter().enumerate() {
@@ -37,9 +38,12 @@ impl Facts<'_> {
             let span = (start_s - LIVE_BEFORE_S, start_s + LIVE_AFTER_S);
             let is_timed = |v| delivery.pairs.binary_search_by_key(&v, |it| it.validator).is_ok();
             let from_s = self.plan.blocks[block].at.as_secs_f64();
-            for follower in
-                self.plan.followers().filter(|&it| self.is_supplied(it, span, &is_timed))
-            {
+            let is_open = self.plan.is_public() && !delivery.pairs.is_empty();
+            let has_way = |&it: &usize| match is_open {
+                true => self.honest[it] && self.lives[it].live(span.0, span.1),
+                false => self.is_supplied(it, span, &is_timed),
+            };
+            for follower in self.plan.followers().filter(has_way) {
                 let dialogue = self.root_of(block).and_then(|root| root.dialogues.get(&follower));
                 let held_s = dialogue.and_then(|dialogue| dialogue.first_available_s(from_s));
                 let latency_s = held_s.map_or(f64::INFINITY, |t_s| (t_s - start_s).max(0.0));

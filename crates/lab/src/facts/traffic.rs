@@ -16,17 +16,19 @@ pub(crate) struct Charged {
 }
 
 impl Facts<'_> {
-    /// A validator's traffic from the start of a block's window until the next one's, or its end.
+    /// A validator's traffic from the start of a block's window until the next one's, or its end. It is unknown if
+    /// the next begins within the window and has no sample, as near the end of a run: the window would hold later blocks too.
     pub fn charged(&self, block: usize, validator: usize) -> Option<Charged> {
         let publish = &self.publishes[block];
         let &(egress_bytes, ingress_bytes) = publish.traffic.get(&validator)?;
         let window = &publish.window;
         let mut charged =
             Charged { egress_bytes, ingress_bytes, span_s: window.end - window.start };
-        if let Some(next) = self.next_sent[block].map(|next| &self.publishes[next])
+        let next = self.next_sent[block].map(|next| &self.publishes[next]);
+        if let Some(next) = next.filter(|next| next.window.start < window.end)
             && let Some(from) = publish.traffic_before.get(&validator)
-            && let Some(until) = next.traffic_before.get(&validator)
         {
+            let until = next.traffic_before.get(&validator)?;
             charged.egress_bytes = egress_bytes.min(until.0.saturating_sub(from.0));
             charged.ingress_bytes = ingress_bytes.min(until.1.saturating_sub(from.1));
             charged.span_s = charged.span_s.min(next.window.start - window.start);

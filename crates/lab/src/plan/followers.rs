@@ -28,6 +28,18 @@ impl Plan {
         self.followers().filter(move |&it| self.validators[it].upstreams.contains(&node))
     }
 
+    /// Those of them that this node's operator lists. In a public network it lists none if they are too many.
+    pub fn listed_at(&self, node: usize) -> Vec<usize> {
+        let followers = Vec::from_iter(self.followers_of(node));
+        let fit = !self.is_public() || followers.len() <= swell_node::MAX_FOLLOWERS;
+        if fit { followers } else { Vec::new() }
+    }
+
+    /// Whether the roster lets anybody follow. With no followers it does not.
+    pub fn is_public(&self) -> bool {
+        self.node.public && !self.followers().is_empty()
+    }
+
     /// The nodes whose clients ask for a block as soon as it is published.
     pub fn askers(&self, block: &Block) -> impl Iterator<Item = usize> + use<'_> {
         self.audience(block).iter().copied().chain(self.followers())

@@ -365,6 +365,11 @@ pub struct NodeSettings {
     pub cache_mb: Option<u32>,
     /// Whether it compresses what it sends.
     pub compress: bool,
+    /// Whether the roster lets anybody follow. If not, a node serves only the followers that name it.
+    pub public: bool,
+    /// The most that a node sends to its followers.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub serve_mbps: Option<f64>,
     /// The timeout of each `get`. A client that is told "missing" asks again.
     pub get_timeout_s: f64,
     /// If true, a client that asks for a published block also names the block's slot.
@@ -406,6 +411,8 @@ impl Default for NodeSettings {
             archive_mb: None,
             cache_mb: None,
             compress: true,
+            public: true,
+            serve_mbps: None,
             get_timeout_s: 4.0,
             gets_name_slots: false,
             queries_per_s: None,

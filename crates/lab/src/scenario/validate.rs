@@ -195,6 +195,7 @@ impl Scenario {
     }
 
     fn validate_followers(&self, regions: &[Region]) -> Result<(), Error> {
+        within("node.serve_mbps", self.node.serve_mbps, CEILING_MBPS)?;
         within("expect.follower_deadline_s", self.expect.follower_deadline_s, SECONDS)?;
         let mut nodes = self.validators.total();
         for (index, set) in self.followers.iter().enumerate() {

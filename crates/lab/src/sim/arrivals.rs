@@ -35,7 +35,11 @@ impl Arrivals {
     pub fn note(&mut self, now: Duration, from: PeerId, hop: Hop) {
         let Thinned { number, halvings, kept } = &mut self.hops[hop as usize];
         if number.is_multiple_of(1 << *halvings) {
-            kept.push((*number, from.index(), (now - self.since).as_millis() as u32));
+            kept.push((
+                *number,
+                crate::naming::node_of(from),
+                (now - self.since).as_millis() as u32,
+            ));
         }
         *number += 1;
         if kept.len() > MAX_KEPT {

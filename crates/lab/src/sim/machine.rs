@@ -155,7 +155,7 @@ impl Machine {
             stage.plan.node.protocol_tuning().expect("a plan's scenario has been validated");
         let mut engine: Box<dyn Engine> =
             Box::new(Swarm::new(config, tuning, stage.chain.epochs[0].clone(), slot, time));
-        engine = naming::to_lab(engine, &stage.plan, self.me);
+        engine = naming::to_simulator(engine, (&stage.plan, &stage.chain), self.me);
         if let Some(wrapper) = &stage.wrapper {
             engine = wrapper(self.me, engine);
         }
@@ -167,7 +167,10 @@ impl Machine {
         if stage.traced == Some(self.me) {
             engine = trace::wrap(engine, clock);
         }
-        let transport = Transport::new(self.me, stage.is_exact, now);
+        let mut transport = Transport::new(self.me, stage.is_exact, now);
+        // Validators behind NAT have no address, and are never dialled.
+        transport.is_behind_nat =
+            stage.plan.is_follower(self.me) && stage.plan.validators[self.me].behind_nat;
         let mut process = Process::new(self.me, engine, transport, items, clock, slot);
         process.announce_epochs(now, stage);
         // Every validator has one address, and NAT shows its peers another than its own.

@@ -283,7 +283,8 @@ impl Process {
                     parts.stage.plan.blocks[block].conduct == Conduct::DiesWhenDispersed;
             }
             Event::Banned(peer, offence) => {
-                let (peer, offence) = (peer.index(), <&str>::from(offence).to_owned());
+                let (peer, offence) =
+                    (crate::naming::node_of(peer), <&str>::from(offence).to_owned());
                 parts.client.record(now, history::Event::Banned { peer, offence });
             }
             Event::Invalid(_) | Event::Missing(_) | Event::Equivocation(_) | Event::Wanted(_) => {}

@@ -16,6 +16,8 @@ use swell_protocol::live::{Coalescing, Input};
 use swell_protocol::wire::signing::TwinFrame;
 use swell_protocol::wire::{FRAMING_BYTES, Packet, VERSIONS};
 
+use crate::naming::{SECOND, node_of};
+
 /// The longest packet that one datagram carries at an MTU of 1,500.
 pub(super) const PACKET_BYTES: usize = 1438;
 /// What each fragment of a longer packet adds.
@@ -61,6 +63,8 @@ pub(super) struct Datagram {
 /// The content of one datagram.
 pub(super) struct Frame {
     connection: ConnectionId,
+    /// Whether it is of the [second](SECOND) connection between its ends.
+    is_second: bool,
     kind: Kind,
 }
 
@@ -147,6 +151,7 @@ pub(super) struct Transport {
     pub overhead_bytes: BTreeMap<Option<PeerId>, usize>,
     /// How many of others' handshakes may be under way. At zero, no stranger gets any answer.
     pub affordable_handshakes: Option<usize>,
+    pub is_behind_nat: bool,
 }
 
 impl Transport {
@@ -163,6 +168,7 @@ impl Transport {
             twin_frames: Vec::new(),
             overhead_bytes: BTreeMap::new(),
             affordable_handshakes: None,
+            is_behind_nat: false,
         }
     }
 
@@ -199,8 +205,7 @@ impl Transport {
         let packet = if self.through_bytes { reparsed(&packet, length) } else { Some(packet) };
         let mut packet = packet.map(Box::new);
         if length <= PACKET_BYTES {
-            let frame = Frame { connection, kind: Kind::Whole(packet) };
-            return self.emit(peer as usize, length + FRAMING_BYTES, frame);
+            return self.emit(peer, length + FRAMING_BYTES, connection, Kind::Whole(packet));
         }
         let room = PACKET_BYTES - FRAGMENT_HEADER_BYTES;
         let count = length.div_ceil(room);
@@ -211,7 +216,7 @@ impl Transport {
             let bytes = room.min(length - start) + FRAGMENT_HEADER_BYTES + FRAMING_BYTES;
             let (number, packet) = (self.packets_split, packet.take());
             let kind = Kind::Fragment { number, count: count as u8, packet };
-            self.emit(peer as usize, bytes, Frame { connection, kind });
+            self.emit(peer, bytes, connection, kind);
         }
     }
 
@@ -220,15 +225,17 @@ impl Transport {
         if self.affordable_handshakes != Some(0) {
             let wire_bytes = frame.encode().len() + FRAMING_BYTES;
             *self.overhead_bytes.entry(Some(peer)).or_default() += wire_bytes;
-            self.emit(
-                peer.index(),
-                wire_bytes,
-                Frame { connection, kind: Kind::Twin(Box::new(frame)) },
-            );
+            self.emit(peer.0, wire_bytes, connection, Kind::Twin(Box::new(frame)));
         }
     }
 
-    pub fn receive(&mut self, now: Duration, peer: u32, Frame { connection: id, kind }: Frame) {
+    pub fn receive(
+        &mut self,
+        now: Duration,
+        from: u32,
+        Frame { connection: id, is_second, kind }: Frame,
+    ) {
+        let peer = if is_second { from | SECOND } else { from };
         let Some(connection) = self.connections.get_mut(&peer).filter(|known| known.id == id)
         else {
             return self.receive_unconnected(now, peer, id, kind);
@@ -269,7 +276,7 @@ impl Transport {
     fn receive_unconnected(&mut self, now: Duration, peer: u32, id: ConnectionId, kind: Kind) {
         let is_welcomed = self.is_shaking(peer, Phase::Welcome, id);
         match kind {
-            Kind::Hello if !self.may_welcome(0) => {}
+            Kind::Hello if !self.may_welcome(0) || self.is_hidden_from(peer) => {}
             Kind::Stranger if !self.may_welcome(KEPT_FOR_VALIDATORS) => {}
             Kind::Whole(_) if self.affordable_handshakes == Some(0) => {}
             Kind::Hello if !is_welcomed => self.begin(now, peer, Phase::Welcome, id),
@@ -289,6 +296,14 @@ impl Transport {
         }
     }
 
+    /// A NAT lets in only the nodes that this one is talking to.
+    fn is_hidden_from(&self, peer: u32) -> bool {
+        let other = peer ^ SECOND;
+        self.is_behind_nat
+            && !self.connections.contains_key(&other)
+            && !self.handshakes.contains_key(&(other, Phase::Hello))
+    }
+
     fn may_welcome(&self, kept: usize) -> bool {
         let pending = self.handshakes.keys().filter(|(_, phase)| *phase == Phase::Welcome);
         self.affordable_handshakes.is_none_or(|affordable| pending.count() + kept < affordable)
@@ -298,7 +313,7 @@ impl Transport {
     pub fn make_noise(&mut self, peer: usize, is_handshake: bool) {
         let connection = ConnectionId { dialled_ms: u32::MAX, dialler: self.me };
         let kind = if is_handshake { Kind::Stranger } else { Kind::Junk };
-        self.emit(peer, NOISE_BYTES, Frame { connection, kind });
+        self.emit(peer as u32, NOISE_BYTES, connection, kind);
     }
 
     pub fn deadline(&self) -> Duration {
@@ -374,11 +389,12 @@ impl Transport {
         };
         let carrier = matches!(kind, Kind::Ack).then_some(PeerId(peer));
         *self.overhead_bytes.entry(carrier).or_default() += bytes;
-        self.emit(peer as usize, bytes, Frame { connection, kind });
+        self.emit(peer, bytes, connection, kind);
     }
 
-    fn emit(&mut self, to: usize, wire_bytes: usize, frame: Frame) {
-        self.outgoing.push(Datagram { to, wire_bytes, frame });
+    fn emit(&mut self, peer: u32, wire_bytes: usize, connection: ConnectionId, kind: Kind) {
+        let frame = Frame { connection, is_second: peer & SECOND != 0, kind };
+        self.outgoing.push(Datagram { to: node_of(PeerId(peer)), wire_bytes, frame });
     }
 }
 

@@ -20,19 +20,36 @@ pub struct Followers {
     pub max_s: Option<f64>,
     /// What a follower took in for a block, on average, as a multiple of the block.
     pub download_mean: Option<f64>,
+    /// What a follower sent for a block, likewise.
+    pub upload_mean: Option<f64>,
+    /// What the busiest follower sent for all blocks, as a multiple of them.
+    pub upload_max: Option<f64>,
+    /// What the busiest validator sent for the blocks of others, likewise. That includes what it sent to validators.
+    pub validator_upload_max: Option<f64>,
 }
 
 impl Followers {
     pub(super) fn of(facts: &Facts) -> Option<Self> {
         let (count, pairs) = (facts.plan.followers().len(), facts.followed());
         let latencies: Sorted = pairs.iter().map(|pair| pair.latency_s).collect();
-        let (mut received, mut delivered) = (0.0, 0.0);
+        let (mut received, mut sent, mut delivered) = (0.0, 0.0, 0.0);
         for pair in &pairs {
             if let Some(charged) = facts.charged(pair.block, pair.follower) {
                 received += charged.ingress_bytes as f64;
+                sent += charged.egress_bytes as f64;
                 delivered += facts.plan.blocks[pair.block].size_bytes as f64;
             }
         }
+        let upload = |node: usize| {
+            let blocks = facts.plan.blocks.iter().enumerate().filter(|it| it.1.proposer != node);
+            let charges = blocks.filter_map(|(at, it)| {
+                Some((facts.charged(at, node)?.egress_bytes, it.size_bytes))
+            });
+            let (sent, size) =
+                charges.fold((0.0, 0.0), |sum, it| (sum.0 + it.0 as f64, sum.1 + it.1 as f64));
+            ratio(sent, size)
+        };
+        let busiest = |nodes: std::ops::Range<usize>| nodes.filter_map(upload).reduce(f64::max);
         (count > 0).then(|| Self {
             count,
             pairs: pairs.len(),
@@ -40,6 +57,9 @@ impl Followers {
             p99_s: latencies.percentile(99),
             max_s: latencies.percentile(100),
             download_mean: ratio(received, delivered),
+            upload_mean: ratio(sent, delivered),
+            upload_max: busiest(facts.plan.followers()),
+            validator_upload_max: busiest(0..facts.plan.validator_count()),
         })
     }
 }

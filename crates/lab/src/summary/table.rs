@@ -132,6 +132,14 @@ impl Summary {
                 "followers",
                 format!("{count}: p50 {p50}, p99 {p99}, max {max}; download {download}"),
             ));
+            let [mean, most, validator] =
+                [it.upload_mean, it.upload_max, it.validator_upload_max].map(times);
+            rows.push((
+                "their upload",
+                format!(
+                    "{mean} on average and {most} at most; the busiest validator's is {validator}"
+                ),
+            ));
         }
         let untimed = self.per_block.iter().filter(|block| block.p99_s.is_none()).count();
         if untimed > 0 {

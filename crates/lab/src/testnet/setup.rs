@@ -98,7 +98,8 @@ impl Setup {
                 coding_threads: tuning.coding_threads,
                 tick_us: tuning.tick_us,
                 upstreams: self.upstreams(index),
-                followers: Chain::keys(&self.plan, self.plan.followers_of(index)),
+                followers: Chain::keys(&self.plan, self.plan.listed_at(index)),
+                serve_mbps: self.plan.node.serve_mbps,
                 ..ConfigFile::new(&roster, self.listen(index), self.api(index))
             };
             config::write_secret(
@@ -122,6 +123,7 @@ impl Setup {
     fn roster(&self) -> RosterFile {
         let plan = &self.plan;
         RosterFile {
+            public: self.plan.is_public(),
             chain: Chain::NAME.into(),
             genesis_unix_ms: (plan.node.slots == Slots::Clock).then_some(GENESIS_UNIX_MS),
             slot_ms: plan.height_length().as_millis() as u64,

@@ -95,9 +95,10 @@ fn assemble(setup: Setup, index: usize) -> Result<(Builder, ConfigFile)> {
     std::thread::Builder::new().name("board".into()).spawn(move || tracker.run())?;
     let wrap = move |engine: Box<dyn Engine>| {
         let plan = &setup.plan;
-        let mut engine = naming::to_lab(engine, plan, index);
+        let chain = Chain::of(plan);
+        let mut engine = naming::to_lab(engine, (plan, &chain), index);
         if !plan.honest()[index] {
-            engine = adversary::wrap(engine, plan, index, &Chain::of(plan));
+            engine = adversary::wrap(engine, plan, index, &chain);
         }
         if let Some(probe) = &probe {
             engine = probe.wrap(engine);
@@ -120,7 +121,7 @@ fn assemble(setup: Setup, index: usize) -> Result<(Builder, ConfigFile)> {
             windows,
             is_sending,
         };
-        naming::from_lab(Box::new(metered), plan, index)
+        naming::from_lab(Box::new(metered), (plan, &chain), index)
     };
     Ok((builder.wrap_engine(|swarm| wrap(Box::new(swarm))), config))
 }
@@ -254,7 +255,8 @@ impl Metered {
     }
 
     fn note_ban(&self, peer: PeerId, offence: Offence) -> Result<()> {
-        let event = Event::Banned { peer: peer.index(), offence: <&str>::from(offence).into() };
+        let event =
+            Event::Banned { peer: naming::node_of(peer), offence: <&str>::from(offence).into() };
         let record = Record { t_s: self.clock.now().as_secs_f64(), node: self.index, event };
         let line = serde_json::to_string(&record)? + "\n";
         Ok(File::options()

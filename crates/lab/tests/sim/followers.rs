@@ -7,11 +7,18 @@ use swell_protocol::custody::DiskJob;
 use swell_protocol::wire::Packet;
 use swell_protocol::{Engine, Event, IndexSet, Output, PeerId, Purpose, Receipt, Time};
 
-use crate::harness::{Meddler, Outcome, plan, run, run_meddled};
+use crate::harness::{Meddler, Outcome, run, run_meddled};
 
 const VALIDATORS: usize = 16;
 const FOUR: &str = "[{ count = 4 }]";
 const BLOCKS: &str = "[blocks]\ncount = 3\nsize_mb = 1";
+
+/// A network that is not public, so that followers have only the upstreams that they name.
+fn plan(validators: usize, rest: &str) -> Plan {
+    let mut plan = crate::harness::plan(validators, rest);
+    plan.node.public = false;
+    plan
+}
 
 /// Eight followers, of the class `near`. `rest` starts inside the `[network]` table.
 fn followed(upstreams: &str, rest: &str) -> Plan {
@@ -37,9 +44,13 @@ fn the_download_is_spread_over_the_upstreams_and_little_comes_twice() {
         plan.seed += draw;
         let outcome = served(plan);
         for remains in outcome.remains.range(VALIDATORS..).map(|(_, remains)| remains) {
-            assert!(remains.status.upstreams.iter().all(|it| it.useful_bytes > 150_000), "{draw}");
+            // The slowest of the four may be left out, and then the others share the load.
+            let mut bytes =
+                Vec::from_iter(remains.status.upstreams.iter().map(|it| it.useful_bytes));
+            bytes.sort_unstable();
+            assert!(bytes[1] > 300_000 && bytes[3] < 2_000_000, "{draw}: {bytes:?}");
         }
-        assert!(outcome.followers().download_mean.unwrap() < 1.7, "{draw}");
+        assert!(outcome.followers().download_mean.unwrap() < 1.5, "{draw}");
     }
 }
 

@@ -8,6 +8,7 @@ mod busy_links;
 mod certificates;
 mod chain;
 mod clocks;
+mod crowds;
 mod durability;
 mod first_hop;
 mod followers;

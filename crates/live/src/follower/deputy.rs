@@ -1,16 +1,17 @@
 //! A follower's *deputy*: a validator that sends it the own blocks of its only working upstream, the *sponsor*.
 //!
-//! The sponsor's cap leaves little of those blocks for followers, so it finds the deputy. The deputy comes after the
-//! operator's upstreams in [`Follower::upstreams`]. It is trusted with nothing: custody never hears of it, and its
+//! The sponsor's cap leaves little of those blocks for followers, so it finds the deputy. In a public network
+//! the follower needs none, since it may dial every validator. The deputy is trusted with nothing: custody never hears of it, and its
 //! headers and pieces prove themselves. A deputy that cannot be reached or does not deliver is replaced.
 
 use std::time::Duration;
 
-use super::upstream::Upstream;
+use super::upstream::Origin;
+use super::wiring::vacate;
 use super::{Follower, Reason, STALLED};
 use crate::cx::Cx;
 use crate::wire::{Deputy, Message};
-use crate::{Membership, Output, PeerId, PublicKey, Time};
+use crate::{Membership, PeerId, PublicKey, Time};
 
 /// The wait before another deputy is asked for, which outlasts a dial. It doubles so many times while none is
 /// reached, since a firewall may let this node reach only its upstreams.
@@ -34,32 +35,29 @@ pub(super) struct Sponsor {
 }
 
 impl Follower {
-    /// The upstreams that the operator has named.
-    pub fn named(&self) -> &[Upstream] {
-        &self.upstreams[..self.named_count]
-    }
-
-    /// False if this upstream is the deputy, and the proposer is not its sponsor.
-    pub(super) fn carries(&self, upstream: &Upstream, proposer: Option<PublicKey>) -> bool {
-        let is_sponsor = |it: &Sponsor| Some(self.upstreams[it.peer.index()].key) == proposer;
-        !upstream.is_deputy || self.sponsor.as_ref().is_some_and(is_sponsor)
-    }
-
-    /// False if this is a deputy's message, and announces no block or slice of its sponsor.
+    /// False if this is a deputy's message, and is about no block or slice of its sponsor.
     pub fn heeds(&self, from: PeerId, message: &Message) -> bool {
-        let is_announcement = matches!(message, Message::Announce(..) | Message::AnnounceBlob(..));
-        let proposer = message.block().filter(|_| is_announcement).map(|id| id.proposer);
-        self.carries(&self.upstreams[from.index()], proposer)
+        self.upstreams[from.index()].origin != Origin::Deputy
+            || match message {
+                Message::Announce(..) | Message::AnnounceBlob(..) => {
+                    message.block().map(|id| id.proposer) == self.wiring.sponsor
+                }
+                message => matches!(message, Message::Relay(_)),
+            }
     }
 
     /// Housekeeping. Asks for a deputy while a validator is the only upstream that answers.
-    pub fn tend_deputy(&mut self, cx: &mut Cx, members: &Membership) {
+    pub(super) fn tend_deputy(&mut self, cx: &mut Cx, members: &Membership) {
         let mut working = self.named().iter().filter(|it| it.is_live());
         let peer = match (working.next(), working.next()) {
-            (Some(only), None) if members.is_validator(&only.key) => only.peer,
+            (Some(only), None)
+                if members.is_validator(&only.key) && !self.wiring.has_others(&self.upstreams) =>
+            {
+                only.peer
+            }
             (None, _) => return,
             _ => {
-                self.sponsor = None;
+                (self.sponsor, self.wiring.sponsor) = (None, None);
                 return self.drop_deputy(cx);
             }
         };
@@ -67,7 +65,8 @@ impl Follower {
         if self.sponsor.take_if(|sponsor| sponsor.peer != peer).is_some() {
             self.drop_deputy(cx);
         }
-        let deputy = self.upstreams.get(self.named_count).filter(|it| it.is_live());
+        self.wiring.sponsor = Some(key);
+        let deputy = self.upstreams.iter().find(|it| it.origin == Origin::Deputy && it.is_live());
         let is_idle = deputy.is_none_or(|it| now - it.served_at() > STALLED);
         let mut live = self.arrivals.iter().filter(|it| it.reason == Reason::Live);
         let is_late =
@@ -108,21 +107,15 @@ impl Follower {
             return;
         };
         (sponsor.attempts, sponsor.is_asked) = (sponsor.attempts + 1, false);
-        if self.named().iter().all(|upstream| upstream.key != key) {
+        if self.upstreams.iter().all(|it| !it.is(&key) || it.origin == Origin::Deputy) {
             self.drop_deputy(cx);
-            let peer = PeerId(self.named_count as u32);
-            cx.output(Output::Assign(peer, Some(key)));
-            let mut deputy = Upstream::new(peer, key, self.ceiling.map(|rate| rate / 2.0));
-            deputy.is_deputy = true;
-            deputy.tend(cx);
-            self.upstreams.push(deputy);
+            self.wiring.open(cx, &mut self.upstreams, key, Origin::Deputy);
         }
     }
 
     fn drop_deputy(&mut self, cx: &mut Cx) {
-        if let Some(deputy) = self.upstreams.pop_if(|last| last.is_deputy) {
-            cx.output(Output::Close(deputy.peer));
-            cx.output(Output::Assign(deputy.peer, None));
+        if let Some(deputy) = self.upstreams.iter_mut().find(|it| it.origin == Origin::Deputy) {
+            vacate(cx, deputy);
             self.forget_unasked(cx);
         }
     }

@@ -12,13 +12,15 @@ use std::time::Duration;
 
 use swell_codec::Root;
 
+use super::arrival::Arrival;
 use super::upstream::Upstream;
-use super::{Arrival, Follower, LATE, Reason, STALLED};
-use crate::Time;
+use super::{Follower, LATE, Reason, STALLED};
 use crate::bucket::Bucket;
+use crate::cx::Cx;
 use crate::seam::{Fetch, Priority};
 use crate::serving::MAX_FEEDS;
 use crate::wire::Message;
+use crate::{PeerId, Time};
 
 /// Old blocks are asked for until so many are under way, which leaves room for live ones.
 pub(super) const MAX_OLD: usize = MAX_FEEDS / 2;
@@ -31,6 +33,8 @@ const FIRST_RETRY: Duration = Duration::from_secs(2);
 const MAX_DOUBLINGS: u32 = 4;
 /// The roots that are asked for in a second. Each costs three messages, of the 200 that an upstream takes.
 const ROOTS_PER_S: f64 = 40.0;
+/// So many sources are asked for old blocks while no named upstream answers.
+const OTHER_KEEPERS: usize = 3;
 /// News that could free a place is acted on no more often than this.
 const PASS_GAP: Duration = Duration::from_millis(10);
 
@@ -96,32 +100,41 @@ impl Follower {
         self.wake();
     }
 
-    /// Asks each upstream for those of the `lacking` roots whose turn has come there.
-    pub fn find(&mut self, now: Time, lacking: BTreeMap<Root, &Fetch>) {
-        (self.finds.passed_at, self.finds.due_at) = (now, Time::NEVER);
-        for upstream in &mut self.upstreams[..self.named_count] {
+    /// The sources that are asked for old blocks: the named ones that answer, or else a few others.
+    pub fn keepers(&self) -> Vec<PeerId> {
+        let named = Vec::from_iter(self.named().iter().filter(|it| it.answers()).map(|it| it.peer));
+        let others = self.seated().filter(|it| it.answers()).take(OTHER_KEEPERS).map(|it| it.peer);
+        if named.is_empty() { others.collect() } else { named }
+    }
+
+    /// Asks each of those for the `lacking` roots whose turn has come there.
+    pub fn find(&mut self, cx: &Cx, lacking: BTreeMap<Root, &Fetch>) {
+        (self.finds.passed_at, self.finds.due_at) = (cx.now, Time::NEVER);
+        for upstream in &mut self.upstreams {
             upstream.questions.asked.retain(|root, _| lacking.contains_key(root));
-            if upstream.answers() {
-                restore_order(now, upstream, &lacking, &self.arrivals);
-                let due_at = find_at(now, upstream, &lacking, &self.arrivals);
-                self.finds.due_at = self.finds.due_at.min(due_at);
-            }
+        }
+        for peer in self.keepers().into_iter().filter(|_| !lacking.is_empty()) {
+            let upstream = &mut self.upstreams[peer.index()];
+            restore_order(cx, upstream, &lacking, &self.arrivals);
+            let due_at = find_at(cx.now, upstream, &lacking, &self.arrivals);
+            self.finds.due_at = self.finds.due_at.min(due_at);
         }
     }
 }
 
 /// Moves back the late old blocks that have yet to begin, if a more urgent one waits behind them at this upstream.
 fn restore_order(
-    now: Time,
+    cx: &Cx,
     upstream: &mut Upstream,
     lacking: &BTreeMap<Root, &Fetch>,
     arrivals: &[Arrival],
 ) {
+    let now = cx.now;
     let waits = |root: &Root| {
         let arrival = arrivals.iter().find(|it| it.id.root == *root && now - it.began_at > LATE);
         arrival.is_some_and(|it| it.reason == Reason::Ordered && it.held.count() == 0)
     };
-    let waiting = upstream.asked().filter(waits);
+    let waiting = upstream.asks.roots().filter(waits);
     let mut line = Vec::from_iter(waiting.filter_map(|it| Some((lacking.get(&it)?.priority, it))));
     let mut rest = line.clone().into_iter();
     line.sort_by_key(|&(priority, _)| priority);
@@ -130,7 +143,10 @@ fn restore_order(
     let is_busy = now - upstream.served_at() < STALLED;
     if is_busy && upstream.questions.budget.free_at() <= now && in_order < line.len() {
         upstream.questions.budget.spend(now, line.len() - in_order);
-        line[in_order..].iter().for_each(|&(_, root)| upstream.put_last(root));
+        for &(_, root) in &line[in_order..] {
+            let arrival = arrivals.iter().find(|it| it.id.root == root);
+            arrival.into_iter().for_each(|it| upstream.put_last(cx, root, &it.held));
+        }
     }
 }
 
@@ -142,7 +158,7 @@ fn find_at(
     arrivals: &[Arrival],
 ) -> Time {
     let arrival = |root| arrivals.iter().find(|it| it.id.root == root);
-    let (questions, queued) = (&upstream.questions, Vec::from_iter(upstream.queued()));
+    let (questions, queued) = (&upstream.questions, Vec::from_iter(upstream.asks.queued()));
     let is_coming = |root: Root, fetch: &Fetch| match arrival(root) {
         Some(it) => questions.is_coming(now, it),
         None => fetch.priority == Priority::Repair && queued.contains(&root),

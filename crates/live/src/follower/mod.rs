@@ -1,37 +1,58 @@
-//! The piece traffic of a follower: a node outside the validator set, which gets every block from a few upstreams.
+//! The piece traffic of a follower: a node outside the validator set, which is pushed every block by its *sources*.
 //!
-//! Each upstream announces a block as it hears of it, and is asked for one stripe of it. An upstream that has
-//! the whole block goes on into the other stripes, and all are stopped at the k-th chunk. So the
-//! download is spread, one honest upstream is enough, and no timer decides who has failed.
+//! A block has 16 stripes, and each has a tree of followers under the validators. A follower has a standing subscription
+//! to the first part of every stripe, so no hop waits for a round trip, and any 14 rebuild the block. Its operator names a few
+//! *upstreams*. They are its first sources and its last resort, and it finds the others itself.
 //!
-//! This part owns the links to the upstreams and the blocks that are being gathered. A validator's has no
-//! upstreams, and does nothing. Headers and verdicts go through the same parts as at a validator.
-//! Old blocks are asked for in [`finds`].
+//! | module | decides |
+//! |---|---|
+//! | [`arrival`] | whom to ask when a block comes short |
+//! | [`wiring`] | which sources to keep; it joins the next four |
+//! | [`tree`], [`subscriptions`] | which source has which stripe |
+//! | [`scout`], [`role`] | whom to dial, and which stripe to relay |
+//! | [`upstream`], [`asks`], [`grant`] | one source's link, its open blocks and its rate |
+//! | [`uplink`] | how fast it sends until that has been measured |
+//! | [`finds`], [`slices`], [`deputy`] | old blocks, streams, and the blocks of a sole upstream |
+//!
+//! A validator's part has no sources, and does nothing. Headers and verdicts go through the same parts as at a validator.
 
+mod arrival;
+mod asks;
 mod deputy;
 mod finds;
 mod grant;
+mod role;
+mod scout;
 mod slices;
+mod subscriptions;
+mod tree;
 mod uplink;
 mod upstream;
+mod wiring;
 
 use std::time::Duration;
 
 use swell_codec::Root;
 use tracing::debug;
 
+use self::arrival::Arrival;
+use self::asks::{Ask, Promise};
 use self::finds::Finds;
 use self::uplink::Uplink;
-use self::upstream::{Ask, Upstream};
-use crate::capacity::Sample;
+use self::upstream::{Origin, Upstream};
+use self::wiring::Wiring;
+use crate::capacity::{Contact, Sample};
 use crate::cx::Cx;
 use crate::label::Label;
 use crate::seam::Report;
 use crate::serving::MAX_FEEDS;
 use crate::signal::{Alias, Signal};
 use crate::transfers::{Checked, Verified};
-use crate::wire::{Piece, PieceId, Stripe};
-use crate::{BlockId, Config, Dropped, Offence, Output, PeerId, Purpose, Time};
+use crate::wire::relay::{Path, Referral, Relay, Role, Stripes};
+use crate::wire::{Message, Piece, PieceId};
+use crate::{
+    BlockId, Config, Dropped, Membership, Offence, Output, PeerId, PublicKey, Purpose, Time,
+};
 
 /// An ordered block is asked for again if it has gained nothing for this long.
 pub(crate) const STALLED: Duration = Duration::from_secs(1);
@@ -46,6 +67,11 @@ const IDLE: (Duration, f64) = (Duration::from_secs(2), 1.0 / 16.0);
 /// So many dropped blocks wait to be reported late: 15 s of the shortest slots. Then the oldest is at once.
 pub(crate) const MAX_DROPPED: usize = 150;
 
+/// The blocks that are being gathered are looked at this often, to see whether they will come short.
+const REPAIR_GAP: Duration = Duration::from_millis(20);
+/// Trains need so many relays among the sources. Fewer might show their own downlinks.
+const ENOUGH_CONTACTS: usize = 4;
+
 /// Why a block is being gathered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Reason {
@@ -56,36 +82,12 @@ pub(crate) enum Reason {
     Slice,
 }
 
-/// A block that is being gathered or rebuilt.
-struct Arrival {
-    id: BlockId,
-    reason: Reason,
-    held: Verified,
-    /// The upstreams that answered when it began. Each has the stripe of its position here. The
-    /// proposer has none, since its cap leaves little for followers.
-    sharers: Vec<PeerId>,
-    began_at: Time,
-    first_chunk_at: Option<Time>,
-    gained_at: Time,
-    /// For how much of the time since then no piece of any block has come.
-    idle: Duration,
-}
-
-impl Arrival {
-    fn is_gaining(&self, now: Time) -> bool {
-        self.held.count() > 0 && now - self.gained_at < STALLED
-    }
-
-    fn is_gathered(&self) -> bool {
-        self.held.count() >= self.held.layout().k()
-    }
-}
-
 pub(crate) struct Follower {
-    /// Upstream `i` is `PeerId(i)`.
+    /// Source `i` is `PeerId(i)`.
     pub upstreams: Vec<Upstream>,
-    /// So many of them are the operator's. One more may be a [`deputy`].
+    /// The first so many are the operator's.
     named_count: usize,
+    wiring: Wiring,
     sponsor: Option<deputy::Sponsor>,
     /// Each is asked of some upstream, or is one of at most [`MAX_FEEDS`] that wait for the codec.
     arrivals: Vec<Arrival>,
@@ -97,9 +99,11 @@ pub(crate) struct Follower {
     is_busy: bool,
     /// The most that all upstreams together may be granted.
     ceiling: Option<f64>,
+    repair_at: Time,
     uplink: Uplink,
-    /// All that its own followers had been sent at the last housekeeping, and when that was.
-    served: (u64, Time),
+    /// All that its own followers had been sent at the last housekeeping.
+    served_bytes: u64,
+    tended_at: Time,
 }
 
 /// Questions that the router asks.
@@ -121,7 +125,8 @@ impl Follower {
     /// The live blocks that are coming, or wait for their turn at their proposer.
     pub fn arriving(&self) -> impl Iterator<Item = Root> {
         let live = self.arrivals.iter().filter(|arrival| arrival.reason == Reason::Live);
-        live.map(|arrival| arrival.id.root).chain(self.upstreams.iter().flat_map(Upstream::queued))
+        live.map(|arrival| arrival.id.root)
+            .chain(self.upstreams.iter().flat_map(|it| it.asks.queued()))
     }
 
     /// True if this root gains nothing because other blocks are using the links.
@@ -130,9 +135,42 @@ impl Follower {
         self.arrivals.iter().any(gains) && !self.arrival(root).is_some_and(gains)
     }
 
-    /// The rate at which this node may serve its own followers, in bytes a second.
-    pub fn uplink(&self) -> f64 {
-        self.uplink.rate()
+    /// The upstreams that the operator has named.
+    pub fn named(&self) -> &[Upstream] {
+        &self.upstreams[..self.named_count]
+    }
+
+    /// What this node relays, and how it gets that.
+    pub fn supply(&self) -> (Stripes, Path) {
+        self.wiring.supply(&self.upstreams)
+    }
+
+    /// The sources that this node's children may try too.
+    pub fn referrals(&self) -> impl Iterator<Item = Referral> {
+        self.wiring.referrals(&self.upstreams)
+    }
+
+    /// The sources at which it has seats.
+    pub fn seated(&self) -> impl Iterator<Item = &Upstream> {
+        self.wiring.seated(&self.upstreams)
+    }
+
+    /// The sources over which a relay measures its uplink. Its children have no say, since they could lie about what
+    /// arrives. Nor have validators, whose downlinks no follower may fill.
+    pub fn contacts(&self) -> Vec<Contact> {
+        let relays =
+            self.seated().filter(|it| !it.is_validator && self.wiring.role() != Role::Leaf);
+        let contact =
+            |it: &Upstream| Contact { peer: it.peer, rtt: it.rtt().filter(|_| it.answers()) };
+        Some(Vec::from_iter(relays.map(contact)))
+            .filter(|it| it.len() >= ENOUGH_CONTACTS)
+            .unwrap_or_default()
+    }
+
+    /// The length of the largest live block that is coming.
+    pub fn flowing_bytes(&self) -> u64 {
+        let live = self.arrivals.iter().filter(|it| it.reason == Reason::Live);
+        live.map(|it| it.held.layout().block_bytes()).max().unwrap_or(0)
     }
 
     /// When [`find`](Self::find) is next due.
@@ -141,7 +179,7 @@ impl Follower {
     }
 
     pub fn deadline(&self) -> Time {
-        self.upstreams.iter().map(Upstream::due).fold(self.find_at(), Time::min)
+        self.upstreams.iter().map(Upstream::due).fold(self.find_at().min(self.repair_at), Time::min)
     }
 }
 
@@ -149,11 +187,13 @@ impl Follower {
 impl Follower {
     pub fn new(now: Time, config: &Config) -> Self {
         let share = config.max_down.map(|rate| rate / config.upstreams.len() as f64);
-        let upstreams =
-            (0..).zip(&config.upstreams).map(|(at, &key)| Upstream::new(PeerId(at), key, share));
+        let upstreams = (0..)
+            .zip(&config.upstreams)
+            .map(|(at, &key)| Upstream::new(PeerId(at), key, Origin::Named, share));
         Self {
             upstreams: upstreams.collect(),
             named_count: config.upstreams.len(),
+            wiring: Wiring::new(now, config),
             sponsor: None,
             arrivals: Vec::new(),
             dropped: Vec::new(),
@@ -161,8 +201,10 @@ impl Follower {
             slices: Default::default(),
             is_busy: false,
             ceiling: config.max_down,
+            repair_at: Time::NEVER,
             uplink: Uplink::new(config.max_up),
-            served: (0, now),
+            served_bytes: 0,
+            tended_at: now,
         }
     }
 
@@ -173,8 +215,7 @@ impl Follower {
         }
     }
 
-    /// Asks an upstream for a block that it has announced. `is_own` says that it is the upstream's own
-    /// block, whose turn has come.
+    /// Takes up a block that a source has announced. `is_own` says that it is the source's own block, whose turn has come.
     pub fn ask(
         &mut self,
         cx: &mut Cx,
@@ -184,52 +225,77 @@ impl Follower {
         is_own: bool,
     ) {
         let id = label.id();
-        let Some(arrival) = self.open(cx, from, label, reason) else {
-            return cx.count_drop(Dropped::Transfer);
+        let has_room =
+            self.arrivals.iter().filter(|it| it.is_gathered()).count() < MAX_FEEDS * cx.scale;
+        if has_room && self.arrival(id.root).is_none() {
+            self.arrivals.push(Arrival::new(cx.now, label, reason));
+        }
+        let Some(position) =
+            self.arrivals.iter().position(|it| it.id.root == id.root && !it.is_gathered())
+        else {
+            cx.counters.dropped.add(Dropped::Transfer, (!has_room).into());
+            return self.decline(cx, from, alias, id);
         };
-        if arrival.is_gathered() {
-            return;
+        let (wanted, source) = (self.first_request(from, label), &mut self.upstreams[from.index()]);
+        let (push, held) = (source.asks.take_push(alias), &self.arrivals[position].held);
+        match source.asks.get(id.root).map(|ask| (ask.id, ask.served_at)) {
+            Some(_) if push.is_some() => _ = source.asks.close(id.root, cx.scale),
+            // A source drops a request for a block that it has lost sight of.
+            Some((asked, None)) if asked == id => return source.repeat(id.root, held),
+            Some(_) => return,
+            None => {}
         }
-        let count = arrival.sharers.len() as u8;
-        let index = arrival.sharers.iter().position(|&it| it == from);
-        let stripe = index.map_or(Stripe::NONE, |index| Stripe { index: index as u8, count });
         // The block that is being sent is gaining, so one always finishes.
-        let asked = || self.upstreams[from.index()].asked();
-        let stalest = asked().min_by_key(|&root| self.arrival(root).map(|it| it.gained_at));
-        if let Some(root) = stalest.filter(|_| asked().count() >= MAX_FEEDS * cx.scale) {
+        let gained_at = |root: &Root| {
+            self.arrivals.iter().find(|it| it.id.root == *root).map(|it| it.gained_at)
+        };
+        let is_full = source.asks.roots().count() >= MAX_FEEDS * cx.scale;
+        if let Some(root) = is_full.then(|| source.asks.roots().min_by_key(gained_at)).flatten() {
             cx.count_drop(Dropped::Transfer);
-            self.upstreams[from.index()].stop(root);
+            source.stop(cx, root);
         }
-        let ask = Ask { id, alias: Some(alias), twin: None, stripe, is_own, waiting: Vec::new() };
-        self.upstreams[from.index()].ask(ask);
+        let promise = push.unwrap_or(Promise { made_at: cx.now, ..Promise::default() });
+        source.asks.open(Ask::new(id, alias, is_own, promise));
+        // Behind a backlog a round trip costs nothing, and the margin would make the backlog last.
+        let is_queued = self.arrivals[..position].iter().any(|it| it.is_backlog(cx.now));
+        if push.is_none() || is_queued {
+            let wanted = push.map_or(wanted, |it| it.stripes);
+            let originals = wanted.chunks(held.layout()).difference(held.chunks());
+            let count = originals.iter().take_while(|&it| it < held.layout().k()).count();
+            source.request(cx.now, id.root, held, (wanted, count as u32));
+        }
+        // A piece that came before its header may be of an earlier block with that alias, so it proves no offence.
+        for piece in source.asks.take_strays(alias) {
+            _ = self.check(cx, from, piece);
+        }
+        self.repair_at = self.repair_at.min(if is_own { cx.now } else { cx.now + REPAIR_GAP });
         self.forget_unasked(cx);
     }
 
-    /// The arrival of a root, which is begun if there is room.
-    fn open(&mut self, cx: &Cx, from: PeerId, label: &Label, reason: Reason) -> Option<&Arrival> {
-        let (now, gathered) = (cx.now, self.arrivals.iter().filter(|it| it.is_gathered()));
-        let has_room = gathered.count() < MAX_FEEDS * cx.scale;
-        if has_room && self.arrival(label.id().root).is_none() {
-            let shares = |it: &&Upstream| {
-                Some(it.key) != label.proposer()
-                    && self.carries(it, label.proposer())
-                    && (it.peer == from || it.answers())
-            };
-            self.arrivals.push(Arrival {
-                id: label.id(),
-                reason,
-                held: Verified::new(label.commitment()),
-                sharers: self.upstreams.iter().filter(shares).map(|it| it.peer).collect(),
-                began_at: now,
-                first_chunk_at: None,
-                gained_at: now,
-                idle: Duration::ZERO,
-            });
+    /// The stripes that a source is asked for if it announces a block and pushes nothing. An old block is dealt among those that
+    /// are asked for old ones, and a live one comes by the subscriptions. The proposer's cap leaves little for followers.
+    fn first_request(&self, from: PeerId, label: &Label) -> Stripes {
+        if self.arrival(label.id().root).is_some_and(|it| it.reason != Reason::Ordered) {
+            return self.upstreams[from.index()].share(label.proposer()).stripes();
         }
-        self.arrival(label.id().root)
+        let keepers = self.keepers().into_iter();
+        let sharers = Vec::from_iter(
+            keepers.filter(|it| Some(self.upstreams[it.index()].key) != label.proposer()),
+        );
+        let hand = sharers.iter().position(|&it| it == from);
+        hand.map_or(Stripes::NONE, |hand| Stripes::ALL.deal(hand, sharers.len()))
     }
 
-    /// Takes an upstream's piece, which has shown this of its path.
+    /// Stops what a source pushes of a block that this node has no use for.
+    pub fn decline(&mut self, cx: &Cx, from: PeerId, alias: Alias, id: BlockId) {
+        let source = &mut self.upstreams[from.index()];
+        if source.asks.take_push(alias).is_some() {
+            source.asks.end(alias, cx.scale);
+            source.send(Message::Stop(id));
+        }
+    }
+
+    /// Takes a source's piece, which has shown this of its path.
     pub fn on_piece(&mut self, cx: &mut Cx, from: PeerId, piece: Piece, sample: Sample) {
         self.is_busy = true;
         let checked = self.check(cx, from, piece).unwrap_or_else(|offence| {
@@ -243,59 +309,72 @@ impl Follower {
 
     /// Checks a piece, and keeps it if it is new.
     fn check(&mut self, cx: &mut Cx, from: PeerId, piece: Piece) -> Result<Checked, Offence> {
-        let Some(ask) = self.upstreams[from.index()].ask_of(piece.alias) else {
+        let asks = &mut self.upstreams[from.index()].asks;
+        let Some(ask) = asks.by_alias(piece.alias) else {
+            asks.keep_stray(cx, piece);
             return Ok(Checked::Uncheckable);
         };
         let root = ask.id.root;
         let arrival = self.arrivals.iter_mut().find(|arrival| arrival.id.root == root);
         let Some(arrival) = arrival else { return Ok(Checked::Uncheckable) };
-        match (arrival.held.check(&piece)?, piece.id) {
-            (Checked::Uncheckable, _) => {
-                ask.waiting.push(piece);
-                Ok(Checked::Uncheckable)
-            }
-            (checked, PieceId::Proof(group)) => {
+        let checked = arrival.held.check(&piece)?;
+        match (checked, piece.id) {
+            (Checked::Uncheckable, _) => ask.waiting.push(piece),
+            (_, PieceId::Proof(group)) => {
                 let is_its = |it: &mut Piece| arrival.held.group_of(it.id) == Some(group.into());
                 for chunk in Vec::from_iter(ask.waiting.extract_if(.., is_its)) {
                     self.check(cx, from, chunk)?;
                 }
-                Ok(checked)
             }
-            (Checked::Held, _) => Ok(Checked::Held),
-            (Checked::New, _) => {
-                (arrival.gained_at, arrival.idle) = (cx.now, Duration::ZERO);
-                let first_chunk_at = *arrival.first_chunk_at.get_or_insert(cx.now);
-                cx.records.on_chunk(
-                    cx.now,
-                    arrival.id,
-                    (from, None),
-                    1,
-                    cx.counters.received_bytes.total(),
-                );
-                if arrival.is_gathered() {
-                    cx.output(Output::Rebuild(
-                        arrival.id,
-                        arrival.held.commitment(),
-                        arrival.held.pieces(),
-                    ));
-                    cx.raise(Signal::Gathered(arrival.id, first_chunk_at));
-                    let (proposer, began_at) = (arrival.id.proposer, arrival.began_at);
-                    self.judge_deputy(cx.now, proposer, began_at);
-                    self.stop(root);
+            (_, PieceId::Chunk(_)) => {
+                (ask.promise.owed, ask.served_at) =
+                    (ask.promise.owed.saturating_sub(1), Some(cx.now));
+                if checked == Checked::New {
+                    ask.was_useful = true;
+                    arrival.on_gain(cx.now);
+                    let received_bytes = cx.counters.received_bytes.total();
+                    cx.records.on_chunk(cx.now, arrival.id, (from, None), 1, received_bytes);
+                    self.rebuild_if_gathered(cx, root);
                 }
-                Ok(Checked::New)
+            }
+        }
+        Ok(checked)
+    }
+
+    fn rebuild_if_gathered(&mut self, cx: &mut Cx, root: Root) {
+        let gathered = self.arrivals.iter().find(|it| it.id.root == root && it.is_gathered());
+        let Some(&Arrival { id, proposer, reason, ref held, began_at, first_chunk_at, .. }) =
+            gathered
+        else {
+            return;
+        };
+        cx.output(Output::Rebuild(id, held.commitment(), held.pieces()));
+        cx.raise(Signal::Gathered(id, first_chunk_at.unwrap_or(cx.now)));
+        for source in &mut self.upstreams {
+            let has_served = source.stop(cx, root).is_some_and(|ask| ask.served_at.is_some());
+            if reason == Reason::Live && source.share(proposer).seats() > 0 {
+                source.misses = if has_served { 0 } else { source.misses.saturating_add(1) };
+            }
+        }
+        self.judge_deputy(cx.now, id.proposer, began_at);
+    }
+
+    /// Asks for more of the blocks that will come short, if it is time to look.
+    pub fn repair(&mut self, now: Time) {
+        if now >= self.repair_at {
+            self.repair_at = Time::NEVER;
+            let mut is_queued = false;
+            for arrival in self.arrivals.iter().filter(|it| !it.is_gathered()) {
+                arrival.repair(now, &mut self.upstreams, is_queued);
+                is_queued |= arrival.is_backlog(now);
+                self.repair_at = now + REPAIR_GAP;
             }
         }
     }
 
-    /// Tells every upstream that is sending this root to stop.
-    fn stop(&mut self, root: Root) {
-        self.upstreams.iter_mut().for_each(|upstream| upstream.stop(root));
-    }
-
-    /// A root needs nothing more from the upstreams.
-    pub fn end(&mut self, root: Root) {
-        self.stop(root);
+    /// A root needs nothing more from the sources.
+    pub fn end(&mut self, cx: &Cx, root: Root) {
+        self.upstreams.iter_mut().for_each(|source| _ = source.stop(cx, root));
         self.arrivals.retain(|arrival| arrival.id.root != root);
         self.dropped.retain(|(id, _)| id.root != root);
         self.wake();
@@ -317,13 +396,32 @@ impl Follower {
     }
 }
 
+/// The sources.
+impl Follower {
+    /// A source's link has come up or gone down.
+    pub fn on_link_changed(&mut self, cx: &mut Cx) {
+        self.wiring.review(cx, &mut self.upstreams, false);
+        self.forget_unasked(cx);
+    }
+
+    pub fn on_relay(&mut self, cx: &mut Cx, from: PeerId, message: Relay, members: &Membership) {
+        self.wiring.on_message(cx, &mut self.upstreams, (from, message), members);
+    }
+
+    /// A follower has connected to this node.
+    pub fn on_newcomer(&mut self, cx: &mut Cx, key: PublicKey) {
+        self.wiring.on_newcomer(cx, &mut self.upstreams, key);
+    }
+
+    pub fn set_serves_strangers(&mut self, serves_strangers: bool) {
+        self.wiring.set_serves_strangers(serves_strangers);
+    }
+}
+
 /// Housekeeping.
 impl Follower {
-    pub fn tend(&mut self, cx: &mut Cx, is_ordered: impl Fn(Root) -> bool) {
-        let now = cx.now;
-        let total = cx.counters.sent_bytes.get(Purpose::Follower);
-        let (before, at) = std::mem::replace(&mut self.served, (total, now));
-        self.review_uplink(now, total - before, now - at);
+    pub fn tend(&mut self, cx: &mut Cx, members: &Membership, is_ordered: impl Fn(Root) -> bool) {
+        let (now, at) = (cx.now, std::mem::replace(&mut self.tended_at, cx.now));
         self.share_ceiling();
         self.give_up_stalled(cx, now - at, is_ordered);
         let has_resumed = |id: BlockId| self.arrivals.iter().any(|it| it.id.root == id.root);
@@ -331,34 +429,42 @@ impl Follower {
             cx.report(Report::Late(id));
         }
         for arrival in self.arrivals.iter().filter(|it| now - it.gained_at > STALLED) {
-            self.upstreams.iter_mut().for_each(|upstream| upstream.ask_for_twin(arrival.id.root));
+            self.upstreams
+                .iter_mut()
+                .for_each(|upstream| upstream.ask_for_twin(cx, arrival.id.root, &arrival.held));
         }
-        self.upstreams.iter_mut().for_each(|upstream| upstream.tend(cx));
+        let is_spare = self.wiring.has_found(&self.upstreams);
+        self.upstreams.iter_mut().for_each(|upstream| upstream.tend(cx, is_spare));
+        self.tend_deputy(cx, members);
+        self.wiring.tend(cx, &mut self.upstreams, members);
         self.forget_unasked(cx);
         self.wake();
-    }
-
-    fn review_uplink(&mut self, now: Time, sent_bytes: u64, elapsed: Duration) {
-        let words =
-            self.upstreams.iter_mut().filter_map(|it| it.word_on_uplink(now, sent_bytes > 0));
-        self.uplink.review(
-            sent_bytes as f64 / elapsed.max(crate::timing::HOUSEKEEPING).as_secs_f64(),
-            words,
-        );
     }
 
     /// Divides the ceiling among the upstreams that bring something. The others keep enough to begin.
     fn share_ceiling(&mut self) {
         let Some(ceiling) = self.ceiling else { return };
         let latest = self.upstreams.iter().map(Upstream::served_at).fold(Time::ZERO, Time::max);
-        let is_idle = |it: &Upstream| latest - it.served_at() > IDLE.0;
+        let is_idle =
+            |it: &Upstream| latest - it.served_at() > IDLE.0 || it.origin == Origin::Vacant;
         let (all, idle) =
             (self.upstreams.len(), self.upstreams.iter().filter(|it| is_idle(it)).count());
         let least = IDLE.1 * ceiling / all as f64;
-        let full = (ceiling - idle as f64 * least) / (all - idle) as f64;
+        let full = (ceiling - idle as f64 * least) / (all - idle).max(1) as f64;
         for upstream in &mut self.upstreams {
             upstream.set_ceiling(if is_idle(upstream) { least } else { full });
         }
+    }
+
+    /// Housekeeping while the uplink has not been measured. Gives a guess at it, in bytes a second.
+    pub fn guess_uplink(&mut self, cx: &Cx) -> f64 {
+        let total = cx.counters.sent_bytes.get(Purpose::Follower);
+        let sent_bytes = total - std::mem::replace(&mut self.served_bytes, total);
+        let elapsed = (cx.now - self.tended_at).max(crate::timing::HOUSEKEEPING);
+        let words =
+            self.upstreams.iter_mut().filter_map(|it| it.word_on_uplink(cx.now, sent_bytes > 0));
+        self.uplink.review(sent_bytes as f64 / elapsed.as_secs_f64(), words);
+        self.uplink.rate()
     }
 
     fn give_up_stalled(
@@ -382,6 +488,6 @@ impl Follower {
                 given_up.push(arrival.id.root);
             }
         }
-        given_up.into_iter().for_each(|root| self.end(root));
+        given_up.into_iter().for_each(|root| self.end(cx, root));
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use swell_codec::Verdict;
 
 use super::{Follower, Reason};
+use crate::cx::Cx;
 use crate::serving::MAX_FEEDS;
 use crate::transfers::Verified;
 use crate::{BlockId, MAX_SLICE_BYTES, Time};
@@ -36,8 +37,8 @@ impl Follower {
         rebuilt.and_then(|it| it.1.as_ref()).or_else(|| self.held(id.root))
     }
 
-    pub fn keep_slice(&mut self, now: Time, id: BlockId, verdict: &Verdict) {
-        self.end(id.root);
+    pub fn keep_slice(&mut self, cx: &Cx, id: BlockId, verdict: &Verdict) {
+        self.end(cx, id.root);
         let held = match verdict {
             Verdict::Available(encoded) => {
                 let mut held = Verified::new(encoded.commitment());
@@ -47,7 +48,7 @@ impl Follower {
             Verdict::Invalid(_) => None,
         };
         let rebuilt = &mut self.slices.rebuilt;
-        rebuilt.push_back((id, held, now));
+        rebuilt.push_back((id, held, cx.now));
         rebuilt.drain(..rebuilt.len().saturating_sub(MAX_KEPT.0));
         let mut bytes = 0;
         for (_, held, _) in rebuilt.iter_mut().rev() {
@@ -57,12 +58,13 @@ impl Follower {
     }
 
     /// Housekeeping. Drops the slices that have stalled, and those that nobody will ask for any more.
-    pub fn tend_slices(&mut self, now: Time, awaits_block: impl Fn(BlockId) -> bool) {
+    pub fn tend_slices(&mut self, cx: &Cx, awaits_block: impl Fn(BlockId) -> bool) {
+        let now = cx.now;
         for (id, held, since) in &mut self.slices.rebuilt {
             held.take_if(|_| now - *since > GIVE_UP && !awaits_block(*id));
         }
         let slices = self.arrivals.iter().filter(|it| it.reason == Reason::Slice);
         let stalled = slices.filter(|it| now - it.gained_at > GIVE_UP).map(|it| it.id.root);
-        Vec::from_iter(stalled).into_iter().for_each(|root| self.end(root));
+        Vec::from_iter(stalled).into_iter().for_each(|root| self.end(cx, root));
     }
 }

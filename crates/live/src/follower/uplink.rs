@@ -1,7 +1,7 @@
-//! How fast a follower sends to its own followers.
+//! The guess at a follower's uplink, until trains to other followers have measured it.
 //!
-//! They could ask for far more than its uplink carries, and lie about what arrives. So it goes by its
-//! upstreams, which it chose itself: while it serves it probes them, and most of them decide.
+//! Its children could ask for far more than the uplink carries, and lie about what arrives. So it goes by its
+//! sources, which it chose itself: while it serves it probes them, and most of them decide.
 
 use std::time::Duration;
 

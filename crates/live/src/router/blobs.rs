@@ -6,6 +6,7 @@ use swell_codec::{Encoded, Root, Verdict};
 
 use super::Live;
 use crate::catalog::{Refusal, Stage};
+use crate::label::Label;
 use crate::signal::Alias;
 use crate::transfers::{PLAIN_COST, travels_whole};
 use crate::wire::Message;
@@ -204,9 +205,7 @@ impl Live {
             self.transfers.tie_to_block(self.cx.now, header, env!(self));
         }
         if header.content().slice().is_some() {
-            for follower in Vec::from_iter(self.serving.ids()) {
-                self.announce_slice(follower.connection(), header.id());
-            }
+            self.push_to_followers((Label::Blob(Arc::clone(header)), alias));
         }
         alias
     }
@@ -215,7 +214,7 @@ impl Live {
     pub(super) fn on_blob_rebuilt(&mut self, header: &Arc<BlobHeader>, verdict: &Verdict) {
         let is_first = self.catalog.on_blob_rebuilt(header.id());
         if self.is_follower() {
-            self.follower.keep_slice(self.cx.now, header.id(), verdict);
+            self.follower.keep_slice(&self.cx, header.id(), verdict);
         }
         let cx = &mut self.cx;
         self.transfers.on_verdict(cx, header.id(), verdict, env!(self));

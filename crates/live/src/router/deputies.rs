@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::seq::IteratorRandom;
 
 use super::Live;
-use crate::serving::{Guest, Referral, is_guest};
+use crate::serving::{Guest, Sponsored, is_guest};
 use crate::signal::Signal;
 use crate::wire::Deputy;
 use crate::{BlockId, Dropped, FollowerId, PeerId, PublicKey};
@@ -19,8 +19,8 @@ impl Live {
     /// A follower wants a deputy. Nothing is tried again unless it asks again.
     pub(super) fn on_deputy_wanted(&mut self, follower: FollowerId, guest: PublicKey) {
         let is_recent =
-            |it: &Referral| it.follower == follower && self.cx.now - it.asked_at < ASK_GAP;
-        if self.serving.referrals.iter().any(is_recent) {
+            |it: &Sponsored| it.follower == follower && self.cx.now - it.asked_at < ASK_GAP;
+        if self.serving.sponsored.iter().any(is_recent) {
             return self.cx.count_drop(Dropped::Request);
         }
         let earlier = self.end_referral(follower);
@@ -32,19 +32,19 @@ impl Live {
         let drawn = reachable.choose_multiple(&mut self.cx.rng, DRAWN).into_iter();
         let cost = |&peer: &PeerId| {
             let has_failed = Some(peer) == earlier || view.scores.is_avoided(now, peer);
-            let guests = self.serving.referrals.iter().filter(|it| it.deputy == peer).count();
+            let guests = self.serving.sponsored.iter().filter(|it| it.deputy == peer).count();
             (has_failed, guests, contacts.uplink(peer) < contacts.cost().mean_uplink)
         };
         if let Some(deputy) = drawn.min_by_key(cost) {
-            self.serving.referrals.push(Referral { follower, guest, deputy, asked_at: now });
+            self.serving.sponsored.push(Sponsored { follower, guest, deputy, asked_at: now });
             self.cx.send(deputy, Deputy::Admit { guest }.into());
         }
     }
 
     /// Tells a follower's deputy that it is no longer needed, and returns that deputy.
     pub(super) fn end_referral(&mut self, follower: FollowerId) -> Option<PeerId> {
-        let Referral { guest, deputy, .. } =
-            self.serving.referrals.extract_if(.., |it| it.follower == follower).next()?;
+        let Sponsored { guest, deputy, .. } =
+            self.serving.sponsored.extract_if(.., |it| it.follower == follower).next()?;
         self.cx.send(deputy, Deputy::Dismiss { guest }.into());
         Some(deputy)
     }
@@ -58,7 +58,7 @@ impl Live {
             Deputy::Dismiss { guest } => self.dismiss(|it| (it.sponsor, it.key) == (peer, guest)),
             Deputy::Admitted { guest } => {
                 let referral =
-                    self.serving.referrals.iter().find(|it| (it.deputy, it.guest) == (peer, guest));
+                    self.serving.sponsored.iter().find(|it| (it.deputy, it.guest) == (peer, guest));
                 if let Some((referral, deputy)) =
                     referral.copied().zip(self.peers.members.key_of(peer))
                 {
@@ -83,7 +83,7 @@ impl Live {
 
     /// Housekeeping. A guest is admitted for as long as its sponsor's link lasts.
     pub(super) fn keep_deputies(&mut self) {
-        for referral in &self.serving.referrals {
+        for referral in &self.serving.sponsored {
             self.cx.raise(Signal::Keep(referral.deputy, self.peers.links.linger()));
         }
     }

@@ -3,19 +3,26 @@
 //! A follower's inputs reach only [`serving`](crate::serving) and custody. The egress accounts also hear
 //! of its connection, since every byte must be paid for.
 
+use std::time::Duration;
+
 use super::Live;
 use super::streams::SliceSources;
 use super::subjects::Subjects;
 use crate::egress::{Egress, Pace};
+use crate::label::Label;
 use crate::links::Link;
 use crate::seam::Report;
-use crate::serving::{Source, is_guest};
-use crate::wire::{Deputy, Message, Packet};
+use crate::serving::{Source, Supply, is_guest};
+use crate::signal::Alias;
+use crate::wire::relay::{Path, Portion, Relay, Stripes, mark_of};
+use crate::wire::{Control, Deputy, List, Message, Packet};
 use crate::{BlockId, Dropped, FollowerId, Input, Offence, Output, PeerId, Purpose, Time};
 
-/// A follower that connects hears of so many live blocks at most, the newest. With the shortest slots
+/// A follower that asks for headers first hears of so many live blocks at most, the newest. With the shortest slots
 /// there are 61, and with rounds there could be more than its link's queue holds.
 const MAX_GREETING: usize = 64;
+/// A block is served as a live one for this long after its header has come, even once its slot has passed.
+const STILL_LIVE: Duration = Duration::from_secs(10);
 
 /// Says when the upload budget allows the next control packet on a follower's link.
 fn control_gate(
@@ -41,12 +48,10 @@ impl Live {
             Input::Connected { packet_bytes, .. } => {
                 self.serving.on_connected(&mut self.cx, id, packet_bytes);
                 self.serving.send(id, self.hello());
-                let members = &self.peers.members;
-                let live = self.catalog.in_slots(members.live_slots());
-                let live = live.filter(|record| record.may_flow(members)).map(|record| record.id());
-                let newest = Vec::from_iter(live.rev().take(MAX_GREETING));
-                newest.into_iter().rev().for_each(|block| self.announce_to(id, block));
-                self.greet_with_slices(id);
+            }
+            Input::Newcomer(_, newcomer) => {
+                self.serving.on_newcomer(id, newcomer);
+                self.follower.on_newcomer(&mut self.cx, newcomer.key);
             }
             Input::Packet(_, packet) => {
                 self.cx.counters.received_bytes.add(Purpose::Follower, packet.wire_bytes());
@@ -81,18 +86,8 @@ impl Live {
             Message::Follow(block, _) if !self.is_for(id, block) => {
                 self.cx.count_drop(Dropped::Request)
             }
-            Message::Follow(blob, stripe) if self.catalog.blob(blob).is_some() => {
-                if let Some(slice) = self.catalog.blob(blob).filter(|blob| blob.is_slice()) {
-                    self.serving.on_follow_slice(&mut self.cx, id, slice, stripe);
-                }
-            }
-            Message::Follow(block, stripe) => {
-                // The block's record may have gone since it was announced. The root can still be served.
-                let Some(record) = self.catalog.get(block) else { return self.offer_to(id, block) };
-                let is_live = record.may_flow(&self.peers.members);
-                let is_capped = self.egress.limits(self.cx.now, record.alias);
-                self.serving.on_follow(&mut self.cx, id, (record, is_live), stripe, is_capped);
-            }
+            Message::Follow(block, portion) => self.on_follow(id, block, &portion),
+            Message::Relay(message) => self.on_childs_relay(id, *message),
             Message::WantSlices(slot, key, offset) => {
                 self.on_want_slices(id.connection(), slot, key, offset)
             }
@@ -104,9 +99,62 @@ impl Live {
                 _ => self.cx.count_drop(Dropped::Request),
             },
             Message::WatchRoot(root) => self.offer_to(id, BlockId::of_root(root)),
-            Message::Control(message) => self.cx.report(Report::Message(id.connection(), message)),
+            Message::Control(message) => {
+                if !matches!(*message, Control::Tips { .. }) {
+                    self.serving.report_link(&mut self.cx, id);
+                }
+                self.cx.report(Report::Message(id.connection(), message));
+            }
             message => self.on_certifying(id.connection(), &message),
         }
+    }
+
+    fn on_follow(&mut self, id: FollowerId, block: BlockId, portion: &Portion) {
+        let cx = &mut self.cx;
+        if let Some(blob) = self.catalog.blob(block) {
+            if blob.is_slice() {
+                let named = (&Label::Blob(blob.header.clone()), blob.alias);
+                self.serving.on_follow(cx, id, named, Some(blob.seen_at), portion);
+            }
+        } else if let Some(record) = self.catalog.get(block) {
+            // The rest of a block that has come short must not wait behind all later ones.
+            let is_live = record.may_flow(&self.peers.members)
+                || (record.is_scheduled && cx.now - record.seen_at < STILL_LIVE);
+            let (named, live_since) =
+                ((&record.label, record.alias), is_live.then_some(record.seen_at));
+            self.serving.on_follow(cx, id, named, live_since, portion);
+        } else {
+            // The block's record has gone since it was announced. The root can still be served.
+            self.offer_to(id, block);
+        }
+    }
+
+    fn on_childs_relay(&mut self, id: FollowerId, message: Relay) {
+        match message {
+            Relay::Subscribe { subscription } => {
+                if self.serving.on_subscribe(self.cx.now, id, subscription) {
+                    self.greet(id);
+                }
+            }
+            _ if is_guest(id) => {}
+            Relay::WantReferrals { stripes } => self.serving.on_want_referrals(
+                &mut self.cx,
+                (id, stripes),
+                self.follower.referrals(),
+            ),
+            Relay::WantDialBack => self.serving.on_want_dial_back(&mut self.cx, id),
+            _ => self.cx.count_drop(Dropped::Request),
+        }
+    }
+
+    /// Tells a follower of the live blocks and slices that came before its subscription.
+    fn greet(&mut self, id: FollowerId) {
+        let members = &self.peers.members;
+        let live = self.catalog.in_slots(members.live_slots());
+        let live = live.filter(|record| record.may_flow(members)).map(|record| record.id());
+        let newest = Vec::from_iter(live.rev().take(MAX_GREETING));
+        newest.into_iter().rev().for_each(|block| self.announce_to(id, block));
+        self.greet_with_slices(id);
     }
 
     /// Announces a root under its latest slot, or under none, if this node has it or is fetching it.
@@ -117,21 +165,40 @@ impl Live {
         }
     }
 
-    /// Tells every follower of a live block that has just been admitted.
+    /// Pushes a live block that has just been admitted.
     pub(super) fn announce_to_followers(&mut self, block: BlockId) {
-        if self.catalog.get(block).is_some_and(|record| record.may_flow(&self.peers.members)) {
-            Vec::from_iter(self.serving.ids())
-                .into_iter()
-                .for_each(|id| self.announce_to(id, block));
+        if let Some(record) = self.catalog.get(block).filter(|it| it.may_flow(&self.peers.members))
+        {
+            self.push_to_followers(record.named());
+        }
+    }
+
+    /// Announces a new block or slice to those that subscribe to it, and begins their feeds. This node's own are only
+    /// announced: their cap is for the validators, and followers have others cover its stripes.
+    pub(super) fn push_to_followers(&mut self, (label, alias): (Label, Alias)) {
+        let block = label.id();
+        self.serving.on_block(self.cx.now, &label);
+        for id in Vec::from_iter(self.serving.ids()) {
+            if self.is_for(id, block) && self.serving.is_subscribed(id, &block.proposer) {
+                if block.proposer != self.peers.members.key()
+                    && let Some(pushing) = self.serving.push(&self.cx, id, (&label, alias))
+                {
+                    self.send_about(id, alias, pushing);
+                }
+                self.send_about(id, alias, label.announcement(alias));
+            }
         }
     }
 
     fn announce_to(&mut self, id: FollowerId, block: BlockId) {
-        let Some(record) = self.catalog.get(block).filter(|_| self.is_for(id, block)) else {
-            return;
-        };
-        let message = record.label.announcement(record.alias);
-        self.egress.prepay(self.cx.now, id.connection(), record.alias, message.wire_bytes());
+        if let Some(record) = self.catalog.get(block).filter(|_| self.is_for(id, block)) {
+            self.send_about(id, record.alias, record.label.announcement(record.alias));
+        }
+    }
+
+    /// Sends a follower a message for which this block pays.
+    pub(super) fn send_about(&mut self, id: FollowerId, block: Alias, message: Message) {
+        self.egress.prepay(self.cx.now, id.connection(), block, message.wire_bytes());
         self.serving.send(id, message);
     }
 
@@ -218,8 +285,26 @@ impl Live {
         }
     }
 
+    /// What this node has for the trees. A validator has every stripe, about half a round trip after its peers propose.
+    pub(super) fn supply(&self) -> Supply {
+        let (links, uplink) = (&self.peers.links, self.peers.capacity.uplink());
+        if self.is_follower() {
+            let (stripes, path) = self.follower.supply();
+            return Supply { stripes, path, is_validator: false, uplink };
+        }
+        let rtts = || links.linked().iter().filter_map(|&peer| links.rtt(peer));
+        let delay = rtts().sum::<Duration>() / (2 * rtts().count().max(1) as u32);
+        let marks = List(vec![mark_of(&self.peers.members.key())]);
+        let path = Path { marks, delay_ms: delay.as_millis() as u16, queue_ms: 0 };
+        match self.has_sources() {
+            true => Supply { stripes: Stripes::ALL, path, is_validator: true, uplink },
+            false => Supply { is_validator: true, uplink, ..Supply::default() },
+        }
+    }
+
     pub(super) fn tend_followers(&mut self) {
-        for id in self.serving.tend(&mut self.cx) {
+        let supply = self.supply();
+        for id in self.serving.tend(&mut self.cx, supply) {
             self.on_follower_gone(id);
         }
         self.keep_deputies();

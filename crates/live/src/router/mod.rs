@@ -179,7 +179,7 @@ impl Live {
             watchers: Watchers::default(),
             egress: Egress::new(now, tuning.egress, peers.capacity.send_rate())
                 .with_ceiling(config.max_up),
-            serving: Serving::default(),
+            serving: Serving::new(now, &config),
             follower: Follower::new(now, &config),
             reminder: Reminder::new(now, config.remembered),
             standing: Standing::default(),
@@ -246,6 +246,8 @@ impl Live {
                 self.route();
                 self.egress.set_provoker(None);
             }
+            Input::Newcomer(..) => {}
+            Input::ServesStrangers(serves) => self.follower.set_serves_strangers(serves),
             Input::Disconnected(peer) => self.peers.links.on_disconnected(cx, peer),
             Input::Overhead { peer, wire_bytes } => {
                 self.egress.charge_transport(cx, peer, wire_bytes)
@@ -301,7 +303,8 @@ impl Live {
         self.peers.members.check_invariants();
         self.peers.links.check_invariants();
         self.peers.scores.check_invariants();
-        self.peers.capacity.check_invariants(is_linked);
+        let is_source = |peer: PeerId| peer.index() < self.follower.upstreams.len();
+        self.peers.capacity.check_invariants(|peer| is_linked(peer) || is_source(peer));
         self.overlays.check_invariants(self.peers.members.epochs(), &self.peers.for_overlay());
         self.catalog.check_invariants();
         self.announcements.check_invariants(is_linked);

@@ -263,7 +263,7 @@ impl Live {
             Message::LimitTrains(kb_per_s) => {
                 self.peers.capacity.on_limit_trains(peer, f64::from(kb_per_s) * 1e3)
             }
-            Message::Follow(..) => cx.count_drop(Dropped::Request),
+            Message::Follow(..) | Message::Relay(_) => cx.count_drop(Dropped::Request),
             Message::Whom(reach) => self.on_whom(peer, &reach),
             Message::Reached(reach) => {
                 if let Some((reach, _)) = Reach::read(&reach, peers) {

@@ -60,9 +60,14 @@ impl Live {
         });
         let upstreams =
             self.follower.named().iter().filter_map(|it| Some(describe(it.peer, it.link()?, true)));
-        let followers = self.serving.links().map(|(peer, link)| describe(peer, link, false));
+        let followers =
+            self.serving.reported_links().map(|(peer, link)| describe(peer, link, false));
         let mut all = Vec::from_iter(validators.chain(upstreams).chain(followers));
         all.sort_unstable_by_key(|link| link.peer);
+        let found = self.follower.seated().filter(|it| !it.is_named());
+        let found = found.filter_map(|it| Some((it.peer, it.link()?)));
+        let of_trees = found.chain(self.serving.unreported_links());
+        let of_trees = of_trees.map(|(peer, link)| describe(peer, link, false)).collect();
         let heard_at = |&peer| Some((peer, links.get(peer)?.heard_at()));
         let mut heard = Vec::from_iter(links.linked().iter().filter_map(heard_at));
         heard.sort_unstable();
@@ -78,6 +83,7 @@ impl Live {
         let dials = ((bytes / HANDSHAKE_BYTES) as usize).min(links.scout_room()).max(least);
         seam::Links {
             all,
+            of_trees,
             dial_budget: if self.is_follower() { 0 } else { dials },
             is_capped: self.egress.is_capped(),
             arriving: self.transfers.arriving().chain(self.follower.arriving()).collect(),
@@ -200,7 +206,7 @@ impl Live {
     /// True if a block that this node is publishing could be lost if it stopped now. A set's only validator
     /// is needed until its followers have the block.
     pub fn is_needed(&self) -> bool {
-        let is_followed = |id: BlockId| self.serving.unfinished().any(|(_, it)| it == id);
+        let is_followed = |id: BlockId| self.serving.unfinished().any(|it| it == id);
         self.dispersal.is_needed() || self.dispersal.lone_blocks().any(is_followed)
     }
 
@@ -278,6 +284,9 @@ impl Live {
             blocks: Vec::new(),
             ahead: self.egress.sent_ahead().collect(),
             followers: self.serving.links().count(),
+            seats: self.serving.seats().0,
+            free_seats: self.serving.seats().1,
+            sources: self.follower.seated().map(|it| it.status()).collect(),
             upstreams: self.follower.named().iter().map(|it| it.status()).collect(),
         }
     }

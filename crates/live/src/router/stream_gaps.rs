@@ -47,8 +47,8 @@ impl Live {
     }
 
     fn ask_for_gap(&mut self, request: Message) {
-        for upstream in self.follower.upstreams.iter_mut().filter(|it| it.answers()) {
-            upstream.send(request.clone());
+        for peer in self.follower.keepers() {
+            self.follower.upstreams[peer.index()].send(request.clone());
         }
         let links = &mut self.peers.links;
         if let Some(peer) = links.live().filter(|&it| links.answers(it)).choose(&mut self.cx.rng) {
@@ -99,8 +99,7 @@ impl Live {
         };
         if let Some(record) = self.catalog.blob(slice).filter(|_| self.is_for(follower, slice)) {
             let message = Message::AnnounceBlob(record.alias, record.header.clone());
-            self.egress.prepay(self.cx.now, peer, record.alias, message.wire_bytes());
-            self.serving.send(follower, message);
+            self.send_about(follower, record.alias, message);
         }
     }
 }

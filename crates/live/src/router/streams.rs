@@ -134,12 +134,14 @@ impl Live {
         let is_wanted = self.catalog.blob(id).is_some_and(|it| !it.is_rebuilt)
             && self.follower.has_room_for_slice(id);
         let upstream = &mut self.follower.upstreams[from.index()];
-        upstream.on_alias(alias, id, is_wanted);
+        upstream.asks.on_alias(alias, id, is_wanted);
         if judged == Err(Refusal::Forged) {
             upstream.ban(&mut self.cx, Offence::BadHeader);
         } else if is_wanted && !upstream.is_asked_for(id.root) {
             let label = Label::Blob(header);
             self.follower.ask(&mut self.cx, from, (alias, &label), Reason::Slice, false);
+        } else {
+            self.follower.decline(&self.cx, from, alias, id);
         }
     }
 }

@@ -134,13 +134,14 @@ impl Live {
         let epoch = members.current_epoch();
         let contact = |peer| Contact { peer, rtt: links.rtt(peer).filter(|_| links.answers(peer)) };
         let contacts = self.overlays.of(epoch).contacts();
-        let live_block_bytes = self.transfers.flowing_bytes(now);
+        let live_block_bytes = self.transfers.flowing_bytes(now).max(self.follower.flowing_bytes());
         let is_used = |slot| self.catalog.signed_here(slot).is_some();
         // A node that has every turn would never measure its link.
         let is_next = members.turn(now, epoch.first_slot(), is_used) == Turn::Next
             && (capacity.has_probed_uplink() || !members.stands_still(now));
+        let sources = self.follower.contacts();
         let view = View {
-            contacts: &contacts.all_live(links).map(contact).collect::<Vec<_>>(),
+            contacts: &contacts.all_live(links).map(contact).chain(sources).collect::<Vec<_>>(),
             most_liars: if contacts.is_full_mesh() {
                 epoch.roster().validators().len() / 3
             } else {
@@ -322,7 +323,8 @@ impl Live {
         while self.egress.padding_at() <= self.cx.now
             && let Some((peer, urgent)) = self.peers.capacity.next_padding(&mut self.cx)
         {
-            if let Some(packet) = self.peers.links.pad(&self.cx, peer, urgent) {
+            let packet = self.peers.links.pad(&self.cx, peer, urgent);
+            if let Some(packet) = packet.or_else(|| self.pad_to_upstream(peer, urgent)) {
                 self.egress.charge_padding(&mut self.cx, packet.wire_bytes());
                 return Some((peer, packet));
             }

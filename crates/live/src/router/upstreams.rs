@@ -10,8 +10,8 @@ use crate::follower::Reason;
 use crate::label::Label;
 use crate::seam::Report;
 use crate::signal::Alias;
-use crate::wire::{Deputy, Message, Packet};
-use crate::{BlockId, Dropped, Header, Input, Offence, PeerId, Purpose};
+use crate::wire::{Control, Deputy, Message, Packet};
+use crate::{BlockId, Confidence, Dropped, Header, Input, Offence, PeerId, Purpose};
 
 impl Live {
     pub(super) fn is_follower(&self) -> bool {
@@ -30,7 +30,8 @@ impl Live {
             Input::Malformed(_) => upstream.ban(&mut self.cx, Offence::Malformed),
             _ => upstream.on_disconnected(&mut self.cx),
         }
-        self.follower.forget_unasked(&mut self.cx);
+        self.peers.capacity.on_link_down(from);
+        self.follower.on_link_changed(&mut self.cx);
     }
 
     pub(super) fn close_upstream(&mut self, peer: PeerId) {
@@ -39,6 +40,9 @@ impl Live {
     }
 
     fn on_upstream_packet(&mut self, from: PeerId, mut packet: Packet) {
+        if let Some(sample) = self.follower.upstreams[from.index()].on_ack(self.cx.now, &packet) {
+            self.peers.capacity.on_delivered(from, sample);
+        }
         let received = self.follower.upstreams[from.index()].receive(&mut self.cx, &mut packet);
         let Some((sample, messages)) = received else { return };
         for message in messages {
@@ -53,6 +57,9 @@ impl Live {
                         self.follower.on_deputy_found(&mut self.cx, from, *deputy);
                     }
                 }
+                Message::Relay(message) => {
+                    self.follower.on_relay(&mut self.cx, from, *message, &self.peers.members)
+                }
                 Message::Announce(alias, header) => self.on_upstream_header(from, alias, *header),
                 Message::AnnounceBlob(alias, header) if header.content().slice().is_some() => {
                     self.on_upstream_slice(from, alias, header)
@@ -62,9 +69,13 @@ impl Live {
                         self.follower.held(root).map(|it| Label::of_root(it.commitment(), None));
                     let label = self.fetches.label(root).or(held).filter(|_| self.lacks(root));
                     let upstream = &mut self.follower.upstreams[from.index()];
-                    upstream.on_alias(alias, BlockId::of_root(root), label.is_some());
+                    upstream.asks.on_alias(alias, BlockId::of_root(root), label.is_some());
                     label.into_iter().for_each(|label| self.follow(from, (alias, &label), false));
                 }
+                // Custody relies on what upstreams say, so it hears only those that the operator has named. Tips are signed.
+                Message::Control(message)
+                    if !matches!(*message, Control::Tips { .. })
+                        && !self.follower.upstreams[from.index()].is_named() => {}
                 Message::Control(message) => self.cx.report(Report::Message(from, message)),
                 message => self.on_certifying(from, &message),
             }
@@ -87,10 +98,10 @@ impl Live {
         let is_wanted = judged != Err(Refusal::Forged) && (is_ordered || self.is_new(id));
         let is_live = self.peers.members.live_slots().contains(&id.slot);
         let (cx, upstream) = (&mut self.cx, &mut self.follower.upstreams[from.index()]);
-        upstream.on_alias(alias, id, is_wanted);
+        upstream.asks.on_alias(alias, id, is_wanted);
         match judged {
             Err(Refusal::Forged) => upstream.ban(cx, Offence::BadHeader),
-            Err(Refusal::Early) => upstream.keep_early(cx, alias, header),
+            Err(Refusal::Early) => upstream.asks.keep_early(cx, alias, header),
             Err(Refusal::Unwanted(reason)) if !is_wanted => cx.count_drop(reason),
             _ => {}
         }
@@ -98,11 +109,13 @@ impl Live {
         let takes_turns = upstream.key == header.proposer
             && judged.is_ok()
             && !upstream.is_asked_for(id.root)
-            && upstream.queued_at(id.root).map_or(is_live, |at| now - at < WINDOW);
+            && upstream.asks.queued_at(id.root).map_or(is_live, |at| now - at < WINDOW);
         if is_wanted && takes_turns {
-            upstream.queue(cx, alias, header);
+            upstream.asks.queue(cx, alias, header);
         } else if is_wanted {
             self.follow(from, (alias, &header.into()), false);
+        } else if judged != Err(Refusal::Early) {
+            self.follower.decline(&self.cx, from, alias, id);
         }
     }
 
@@ -113,10 +126,7 @@ impl Live {
     }
 
     fn follow(&mut self, from: PeerId, (alias, label): (Alias, &Label), is_own: bool) {
-        let (id, upstream) = (label.id(), &mut self.follower.upstreams[from.index()]);
-        if upstream.is_asked_for(id.root) {
-            return upstream.ask_again(id);
-        }
+        let id = label.id();
         let reason = if is_own || self.is_new(id) { Reason::Live } else { Reason::Ordered };
         self.peers.open_record(&mut self.cx, id, Origin::Followed);
         self.follower.ask(&mut self.cx, from, (alias, label), reason, is_own);
@@ -125,24 +135,25 @@ impl Live {
     /// Judges again the headers that came before the chain's word on their slots.
     pub(super) fn retry_upstreams_headers(&mut self) {
         for from in (0..self.follower.upstreams.len() as u32).map(PeerId) {
-            for (alias, header) in self.follower.upstreams[from.index()].take_early() {
+            for (alias, header) in self.follower.upstreams[from.index()].asks.take_early() {
                 self.on_upstream_header(from, alias, header);
             }
         }
     }
 
     pub(super) fn find_at_upstreams(&mut self) {
+        self.follow_queued();
         let orders = self.fetches.iter().map(|fetch| (fetch.commitment.root(), fetch));
         let lacking = BTreeMap::from_iter(orders.filter(|&(root, _)| self.lacks(root)));
-        self.follower.find(self.cx.now, lacking);
+        self.follower.find(&self.cx, lacking);
     }
 
-    /// The next packet for an upstream. Each is first asked for its own blocks whose turn has come.
-    pub(super) fn next_for_upstream(&mut self) -> Option<(PeerId, Packet)> {
+    /// Takes up the sources' own blocks whose turn has come.
+    fn follow_queued(&mut self) {
         for from in (0..self.follower.upstreams.len() as u32).map(PeerId) {
             let oldest = self.peers.members.oldest_slot();
             while let Some((alias, header)) =
-                self.follower.upstreams[from.index()].take_queued(oldest)
+                self.follower.upstreams[from.index()].asks.take_queued(oldest)
             {
                 if header.slot >= oldest
                     && (self.is_new(header.id()) || self.lacks(header.id().root))
@@ -151,16 +162,31 @@ impl Live {
                 }
             }
         }
+    }
+
+    /// The next packet for a source.
+    pub(super) fn next_for_upstream(&mut self) -> Option<(PeerId, Packet)> {
+        self.follow_queued();
+        self.follower.repair(self.cx.now);
         self.follower.upstreams.iter_mut().find_map(|upstream| upstream.poll(&mut self.cx))
+    }
+
+    /// A packet of a follower's own train.
+    pub(super) fn pad_to_upstream(&mut self, peer: PeerId, urgent: bool) -> Option<Packet> {
+        let link = self.follower.upstreams.get_mut(peer.index())?.link_mut()?;
+        let packet = link.pad(self.cx.now, urgent)?;
+        link.set_link_bytes(self.cx.counters.sent_bytes.total());
+        Some(packet)
     }
 
     pub(super) fn tend_upstreams(&mut self) {
         if self.is_follower() {
-            self.follower.tend_slices(self.cx.now, |id| self.catalog.awaits_block(id));
-            self.follower.tend(&mut self.cx, |root| self.fetches.get(root).is_some());
-            self.follower.tend_deputy(&mut self.cx, &self.peers.members);
-            // With no contacts, a follower cannot measure its uplink as a validator does.
-            self.peers.capacity.guess(Some(self.follower.uplink()), None);
+            if self.peers.capacity.up_confidence() != Confidence::Measured {
+                self.peers.capacity.guess(Some(self.follower.guess_uplink(&self.cx)), None);
+            }
+            self.follower.tend_slices(&self.cx, |id| self.catalog.awaits_block(id));
+            let is_ordered = |root| self.fetches.get(root).is_some();
+            self.follower.tend(&mut self.cx, &self.peers.members, is_ordered);
         }
     }
 }

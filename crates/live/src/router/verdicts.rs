@@ -42,7 +42,7 @@ impl Live {
     pub(super) fn report_verdict(&mut self, verdict: &Verdict, timing: Timing) {
         let commitment = commitment_of(verdict);
         self.fetches.remove(commitment.root());
-        self.follower.end(commitment.root());
+        self.follower.end(&self.cx, commitment.root());
         self.cx.report(Report::Verdict(commitment, verdict.clone(), timing));
     }
 

@@ -1,26 +1,23 @@
 //! What one follower is still to be sent of one block, and in which order.
 //!
-//! Its stripe goes first, as the chunks come. The other stripes follow once this node has the whole
-//! block, from the far end, which their own upstreams reach last. The feed ends after k chunks. So one
-//! upstream is enough whatever the others do, and nobody has to find out which of them has failed.
-
-use std::time::Duration;
+//! A feed owes a number of chunks, never more than k. It takes them from its stripes as they come, lowest first. A node
+//! that has the whole block but not those chunks, as on a disk, makes up the number from the highest that it has.
 
 use bytes::Bytes;
 use swell_codec::Commitment;
 
-use crate::catalog::Record;
 use crate::label::Label;
 use crate::signal::Alias;
 use crate::transfers::Verified;
-use crate::wire::{PieceId, Stripe};
+use crate::wire::PieceId;
+use crate::wire::relay::{Portion, Share, Stripes};
 use crate::{BlockId, IndexSet, Time};
 
-/// A feed that has sent its share of k lets other blocks pass for this long: a round trip behind a full queue. The other
-/// upstreams have probably sent the rest, and all that it sent until the Stop came would be surplus.
-const PAUSE: Duration = Duration::from_millis(300);
+/// A relay's feed loses its priority once it has sent this many percent of what it owed. A child can feign any loss.
+const URGENT_PERCENT: u32 = 130;
 
 /// Where a block's chunks are to be had.
+#[derive(Clone, Copy)]
 pub(crate) enum Source<'a> {
     /// None may be sent now.
     Nothing,
@@ -36,78 +33,95 @@ pub(super) struct Feed {
     pub id: BlockId,
     pub alias: Alias,
     pub commitment: Commitment,
-    /// Whether its slot was live when it was asked for.
-    pub is_live: bool,
-    /// The unsent chunks of the stripe, and those that were lost.
+    /// When this node first saw the block, if that goes before old ones.
+    pub live_since: Option<Time>,
+    /// When it began, or last sent a piece.
+    pub moved_at: Time,
+    /// The chunks that go as they come.
     first: IndexSet,
-    /// The other unsent chunks.
-    rest: IndexSet,
-    /// The groups whose proofs have been sent.
+    /// All that the follower is not known to have, and has not been sent.
+    unsent: IndexSet,
+    /// The chunks that have been sent, and are not known to be lost.
+    sent: IndexSet,
+    /// The groups whose proofs the follower has, or has been sent.
     proofs: IndexSet,
-    /// How many chunks have been sent, and are not known to be lost.
-    sent: u32,
-    /// How many it is to send if all upstreams do their part, and when it had.
-    share: u32,
-    shared_at: Option<Time>,
-    /// Whether it goes on from another feed, so that `rest` is what has been sent before.
-    is_resumed: bool,
+    /// How many more chunks it owes: in all, and of each stripe at most.
+    owed: u32,
+    quotas: [u32; Stripes::COUNT as usize],
+    /// So many more chunks go before those of other followers.
+    urgent: u32,
 }
 
 impl Feed {
-    pub fn new(record: &Record, is_live: bool, stripe: Stripe) -> Self {
-        Self::of(record.named(), is_live, stripe)
+    /// The feed of a live block under a subscription.
+    pub fn pushed(now: Time, named: (&Label, Alias), share: Share, is_urgent: bool) -> Self {
+        let layout = named.0.commitment().layout();
+        let mut feed = Self::new(now, named, Some(now), share.stripes(), &IndexSet::EMPTY);
+        let part = share.part - share.whole;
+        part.iter()
+            .for_each(|it| feed.quotas[usize::from(it)] = Stripes::only(it).first_parts(layout));
+        let owed = part.first_parts(layout) + share.whole.chunks(layout).len();
+        feed.owed = owed.min(layout.k());
+        feed.urgent = if is_urgent { feed.owed * URGENT_PERCENT / 100 } else { 0 };
+        feed
     }
 
-    pub fn of((label, alias): (Label, Alias), is_live: bool, stripe: Stripe) -> Self {
-        let commitment = label.commitment();
-        let layout = commitment.layout();
-        let mut first = IndexSet::EMPTY;
-        for group in (0..layout.groups()).filter(|&group| stripe.has(group)) {
-            first.insert_run(layout.chunks_of(group));
-        }
-        let rest = IndexSet::from(0..layout.n()).difference(&first);
-        let (id, proofs) = (label.id(), IndexSet::EMPTY);
-        let share = layout.k().div_ceil(stripe.count.max(1).into());
+    /// The feed of a block that was asked for.
+    pub fn asked(
+        now: Time,
+        named: (&Label, Alias),
+        live_since: Option<Time>,
+        portion: &Portion,
+    ) -> Self {
+        let mut feed = Self::new(now, named, live_since, portion.stripes, &portion.held);
+        let layout = feed.commitment.layout();
+        let held = layout.n() - feed.unsent.len();
+        feed.owed = portion.count.min(layout.k().saturating_sub(held));
+        feed
+    }
+
+    fn new(
+        now: Time,
+        (label, alias): (&Label, Alias),
+        live_since: Option<Time>,
+        stripes: Stripes,
+        held: &IndexSet,
+    ) -> Self {
+        let (commitment, layout) = (label.commitment(), label.commitment().layout());
+        let proofs = held.iter().take_while(|&index| index < layout.n());
         Self {
-            id,
+            id: label.id(),
             alias,
             commitment,
-            is_live,
-            first,
-            rest,
-            proofs,
-            sent: 0,
-            share,
-            shared_at: None,
-            is_resumed: false,
+            live_since,
+            moved_at: now,
+            first: stripes.chunks(layout).difference(held),
+            unsent: IndexSet::from(0..layout.n()).difference(held),
+            sent: IndexSet::EMPTY,
+            proofs: proofs.map(|index| layout.group_of(index)).collect(),
+            owed: 0,
+            quotas: [layout.n(); _],
+            urgent: 0,
         }
     }
 
-    /// Begins with what an `earlier` feed of this root has not sent. Only the order changes: the
-    /// follower may have lost the others, so it is still owed k chunks.
-    pub fn resume(&mut self, earlier: &Self) {
-        let all = IndexSet::from(0..self.commitment.layout().n());
-        self.rest = all.difference(&earlier.first);
-        if !earlier.is_resumed || earlier.first.is_empty() {
-            self.rest = self.rest.difference(&earlier.rest);
-        }
-        self.first = all.difference(&self.rest);
-        self.is_resumed = true;
+    pub fn is_live(&self) -> bool {
+        self.live_since.is_some()
     }
 
-    pub fn is_done(&self) -> bool {
-        self.sent >= self.commitment.layout().k()
+    pub fn owed(&self) -> u32 {
+        self.owed
     }
 
-    /// True if it has only just sent its share.
-    pub fn is_pausing(&mut self, now: Time) -> bool {
-        self.sent >= self.share && now - *self.shared_at.get_or_insert(now) < PAUSE
+    /// True if it goes before the feeds of followers that pass nothing on.
+    pub fn is_urgent(&self) -> bool {
+        self.urgent > 0
     }
 
     /// The next of the `held` chunks.
     pub fn next_chunk(&self, held: &Verified, is_whole: bool) -> Option<u32> {
-        let rest = || self.rest.last_common(held.chunks()).filter(|_| is_whole);
-        self.first.first_common(held.chunks()).or_else(rest).filter(|_| !self.is_done())
+        let other = || is_whole.then(|| self.unsent.last_common(held.chunks())).flatten();
+        self.first.first_common(held.chunks()).or_else(other).filter(|_| self.owed > 0)
     }
 
     /// The next of the `held` pieces. A group's proof goes before its first chunk.
@@ -117,34 +131,48 @@ impl Feed {
         let id = if self.proofs.insert(group) {
             PieceId::Proof(group as u16)
         } else {
-            self.first.remove(index);
-            self.rest.remove(index);
-            self.sent += 1;
+            self.on_sent(index, Stripes::of_group(group));
             PieceId::Chunk(index as u16)
         };
         Some((id, held.get(id)?))
     }
 
+    fn on_sent(&mut self, index: u32, stripe: u8) {
+        self.first.remove(index);
+        self.unsent.remove(index);
+        self.sent.insert(index);
+        (self.owed, self.urgent) = (self.owed - 1, self.urgent.saturating_sub(1));
+        let quota = &mut self.quotas[usize::from(stripe)];
+        *quota = quota.saturating_sub(1);
+        if *quota == 0 && self.owed > 0 {
+            let spent = Stripes::only(stripe).chunks(self.commitment.layout());
+            self.first = self.first.difference(&spent);
+        }
+    }
+
     /// The next chunks that it would take from a disk that has these, `count` at most.
     pub fn upcoming(&self, on_disk: &IndexSet, count: usize) -> IndexSet {
-        let (first, rest) = (self.first.intersection(on_disk), self.rest.intersection(on_disk));
-        let order = first.iter().chain(Vec::from_iter(rest.iter()).into_iter().rev());
-        let owed = self.commitment.layout().k().saturating_sub(self.sent);
-        order.take(count.min(owed as usize)).collect()
+        let first = self.first.intersection(on_disk);
+        let others = Vec::from_iter(self.unsent.intersection(on_disk).difference(&first).iter());
+        first.iter().chain(others.into_iter().rev()).take(count.min(self.owed as usize)).collect()
     }
 
     /// A chunk is of no use without its proof, so a lost proof counts as the loss of its group. The
     /// feed may go on with other chunks, or from a disk that lacks that group.
     pub fn on_lost(&mut self, id: PieceId) {
+        let layout = self.commitment.layout();
         let chunks = match id {
             PieceId::Chunk(index) => u32::from(index)..u32::from(index) + 1,
             PieceId::Proof(group) => {
                 self.proofs.remove(group.into());
-                self.commitment.layout().chunks_of(group.into())
+                layout.chunks_of(group.into())
             }
         };
-        for index in chunks.filter(|&index| !self.rest.contains(index)) {
-            self.sent -= u32::from(self.first.insert(index));
+        for index in chunks.filter(|&index| self.sent.remove(index)) {
+            self.first.insert(index);
+            self.unsent.insert(index);
+            self.owed += 1;
+            self.quotas[usize::from(Stripes::of_group(layout.group_of(index)))] += 1;
         }
     }
 }

@@ -41,7 +41,7 @@ impl Guests {
             return false;
         };
         self.0.push(Guest { id, key, sponsor });
-        cx.output(Output::Assign(id.connection(), Some(key)));
+        cx.output(Output::Assign(id.connection(), Some((key, None))));
         true
     }
 
@@ -58,7 +58,7 @@ impl Guests {
 
 /// A follower of this node's, and the validator that has been asked to be its deputy.
 #[derive(Clone, Copy)]
-pub(crate) struct Referral {
+pub(crate) struct Sponsored {
     pub follower: FollowerId,
     pub guest: PublicKey,
     pub deputy: PeerId,

@@ -1,49 +1,61 @@
 //! Serving followers: nodes outside the roster, which get what this node has to spare.
 //!
-//! This part owns their links, and a [`Feed`] for each block that one has asked for. It reads the
+//! This part owns their links, and a [`Feed`] for each block that one is pushed or has asked for. It reads the
 //! chunks that the node has anyway, and raises no signal. No other part knows a [`FollowerId`], so
 //! nothing that a follower says can count as a receipt, a claim or a measurement.
 //!
-//! Who is a follower, and how many there may be, is the driver's business. This part admits only [`guests`].
+//! | module | decides |
+//! |---|---|
+//! | [`seats`], [`load`] | whose subscriptions stand, and how many |
+//! | [`child`], [`feed`], [`reader`] | which piece a follower gets next |
+//! | [`introductions`] | which followers hear of each other |
+//! | [`guests`] | whom this node lets in as a deputy. Who else may connect is the driver's business |
+//! | [`session`] | how much a follower may ask |
 
+mod child;
 mod feed;
 mod guests;
+mod introductions;
+mod load;
 mod reader;
+mod seats;
+mod session;
 
 use std::time::Duration;
 
 use swell_codec::{Pieces, Root};
 
+use self::child::Child;
 use self::feed::Feed;
 pub(crate) use self::feed::Source;
 use self::guests::Guests;
-pub(crate) use self::guests::{Guest, Referral, is_guest};
+pub(crate) use self::guests::{Guest, Sponsored, is_guest};
+use self::introductions::Introductions;
 use self::reader::Reader;
+use self::seats::Seats;
+pub(crate) use self::seats::{Supply, subnet};
+pub(crate) use self::session::{IDLE_SOURCE, Session};
 use crate::bucket::Bucket;
 use crate::capacity::Intake;
-use crate::catalog::{BlobRecord, Record};
 use crate::cx::Cx;
 use crate::label::Label;
 use crate::links::{Link, Requests};
 use crate::seam::Report;
-use crate::signal::{Alias, Shipment};
+use crate::signal::Alias;
 use crate::transfers::Verified;
-use crate::wire::{Hop, Message, Packet, Piece, Stripe};
-use crate::{BlockId, Dropped, FollowerId, IndexSet, Output, PeerId, Time};
+use crate::wire::relay::{Portion, Referral, Relay, Stripes, Subscription};
+use crate::wire::{Message, Packet};
+use crate::{
+    BlockId, Config, Dropped, FollowerId, IndexSet, Newcomer, Output, PeerId, PublicKey, Time,
+    Welcome,
+};
 
-/// The most blocks that a follower may be asking one upstream for. This and the rate of requests grow with [`Cx::scale`].
+/// The most blocks of which a follower may be owed something by one source. This and the rate of requests grow with [`Cx::scale`].
 pub(crate) const MAX_FEEDS: usize = 16;
-/// A link that has not answered for this long is closed.
-pub(crate) const MAX_SILENCE: Duration = Duration::from_secs(12);
-/// The messages and urgent packets that either end may send each second, and for how long it may
-/// save that up. An honest one that catches up sends about half.
-const REQUESTS_PER_S: f64 = 200.0;
-const REQUEST_BURST: Duration = Duration::from_secs(2);
+/// A feed that has sent nothing for this long is dropped. A follower that still lacks the block has asked again by then.
+const STALE_FEED: Duration = Duration::from_secs(30);
 /// A follower gets so many pieces in a row, which can leave in one system call.
 const RUN: usize = 8;
-/// Live blocks may never pause, so a follower's old blocks have one piece in so many. Where live ones take a third of its
-/// downlink, that is the least share that a validator gives them.
-const OLD_PART: u32 = 4;
 /// The reads of one tick have this many bytes at most, for all followers. Each counts as the second at least.
 const READ_BYTES: usize = 512 << 10;
 const LEAST_READ_BYTES: usize = READ_BYTES / 16;
@@ -53,280 +65,259 @@ const MAX_PASSED: u32 = 3;
 const DISK_PATIENCE: Duration = Duration::from_millis(100);
 /// The pause after a read that failed.
 const PAUSE: Duration = Duration::from_secs(1);
+/// What the operator's ceiling has not been used for is saved up for this long, since blocks come in bursts.
+const CEILING_CREDIT: Duration = Duration::from_millis(100);
+/// Control may overdraw the ceiling by this long. Pieces may not, so they cannot keep it from leaving.
+const CONTROL_LEAD: Duration = Duration::from_millis(100);
 /// Followers send no pieces.
 const NO_INTAKE: Intake = Intake { grant: 0.0, own_queue: Duration::ZERO };
 
-/// One end of a link between a follower and an upstream.
-pub(crate) struct Session {
-    pub link: Link,
-    requests: Bucket,
-}
-
-impl Session {
-    pub fn new(now: Time, packet_bytes: usize) -> Self {
-        let requests = Bucket::new(REQUESTS_PER_S, REQUEST_BURST);
-        Self { link: Link::new(now, packet_bytes), requests }
-    }
-
-    /// Whether the other end may ask for the work that this packet causes. If not, the packet is
-    /// not acknowledged, and will come again.
-    pub fn affords(&mut self, cx: &mut Cx, packet: &Packet) -> bool {
-        let now = cx.now;
-        self.pays(cx, packet, |link, price| link.try_spend(now, price.max(1)))
-    }
-
-    fn pays(
-        &mut self,
-        cx: &mut Cx,
-        packet: &Packet,
-        take: impl FnOnce(&mut Bucket, usize) -> bool,
-    ) -> bool {
-        self.link.set_scale(cx.scale);
-        self.requests.set_rate(REQUESTS_PER_S * cx.scale as f64);
-        let is_urgent = packet.stamp.is_some_and(|stamp| stamp.urgent);
-        let price_of = |(_, message): &(u16, Message)| match message {
-            Message::Control(control) => control.price(),
-            _ => 1,
-        };
-        let price = packet.messages.iter().map(price_of).sum();
-        let is_paid = (price == 0 && !is_urgent) || take(&mut self.requests, price);
-        if !is_paid {
-            cx.count_drop(Dropped::FloodMessage);
-        }
-        is_paid
-    }
-
-    pub fn is_dead(&self, now: Time) -> bool {
-        self.link.silent_since().is_some_and(|since| now - since > MAX_SILENCE)
-    }
-}
-
-struct Seat {
-    id: FollowerId,
-    session: Session,
-    /// In the order of serving: live blocks before old ones, and each as they were asked for.
-    feeds: Vec<Feed>,
-    /// How many pieces of live blocks it has been sent since the last of an old one.
-    live_run: u32,
-    /// The feed that it has just stopped. It may be about to ask for that root under another slot.
-    stopped: Option<Feed>,
-    /// For its old blocks and for its live ones.
-    readers: [Reader; 2],
-    /// When chunks were last read for it.
-    read_at: Time,
-    /// It keeps its turn for so many more pieces, because it has no other upstream. That is good
-    /// for a block that came after it connected, and after the last such block, so a lie gains little.
-    precedence: u32,
-    precedence_since: Time,
-    /// Whether the node had nothing for it when it last looked. Only an input can change that.
-    is_starved: bool,
-    /// Whether it has let its messages pile up.
-    is_clogged: bool,
-}
-
-impl Seat {
-    fn control_at(&self, now: Time, allowed_at: impl Fn(FollowerId, &Link) -> Time) -> Time {
-        let link = &self.session.link;
-        if link.due() <= now { allowed_at(self.id, link) } else { link.due() }
-    }
-
-    fn on_lost(&mut self, lost: Vec<Shipment>) {
-        for Shipment { alias, id, .. } in lost {
-            self.feeds.iter_mut().filter(|feed| feed.alias == alias).for_each(|f| f.on_lost(id));
-        }
-    }
-
-    fn next_piece<'a>(&mut self, now: Time, source: impl Fn(&Feed) -> Source<'a>) -> Option<Piece> {
-        let owners = self.readers.each_mut().map(|reader| {
-            reader.waits_for = None;
-            let owner = reader.owner(&self.feeds);
-            owner.filter(|feed| matches!(source(feed), Source::Disk)).map(|feed| feed.id.root)
-        });
-        let live_count = self.feeds.partition_point(|feed| feed.is_live);
-        let passed = if self.live_run >= OLD_PART - 1 { live_count } else { 0 };
-        let order = (passed..self.feeds.len()).chain(0..passed);
-        let order = [false, true].into_iter().flat_map(|it| order.clone().map(move |at| (at, it)));
-        for (position, is_pausing) in order {
-            let feed = &mut self.feeds[position];
-            if feed.is_done() || feed.is_pausing(now) != is_pausing {
-                continue;
-            }
-            let (root, kind) = (feed.id.root, usize::from(feed.is_live));
-            let reader = &mut self.readers[kind];
-            let next = match source(feed) {
-                Source::Nothing => None,
-                Source::Arriving(held) => feed.next(held, false),
-                Source::Whole(held) => feed.next(held, true),
-                Source::Disk if reader.waits_for.or(owners[kind]).is_some_and(|it| it != root) => {
-                    None
-                }
-                Source::Disk => {
-                    let next = reader.chunks_of(root).and_then(|held| feed.next(held, true));
-                    reader.waits_for = next.is_none().then_some(root);
-                    next
-                }
-            };
-            if let Some((id, bytes)) = next {
-                self.live_run = if feed.is_live { self.live_run.saturating_add(1) } else { 0 };
-                return Some(Piece { alias: feed.alias, id, hop: Hop::Relay, bytes, hashed: None });
-            }
-        }
-        None
-    }
-}
-
+/// Whose turn it is among the followers of one priority.
 #[derive(Default)]
-pub(crate) struct Serving {
-    /// One for each connection, in the order of their turns.
-    seats: Vec<Seat>,
-    requests: Requests,
-    /// How many pieces the first has had in this turn.
+struct Turn {
+    position: usize,
+    /// How many pieces that one has had in this turn.
     run: usize,
+}
+
+pub(crate) struct Serving {
+    /// One for each connection.
+    children: Vec<Child>,
+    seats: Seats,
+    introductions: Introductions,
+    /// Who is about to connect.
+    newcomer: Option<(FollowerId, Newcomer)>,
+    requests: Requests,
+    /// Among urgent feeds, and among all.
+    turns: [Turn; 2],
+    /// The operator's bound on all that followers are sent.
+    ceiling: Option<Bucket>,
     /// How many pieces that validators have asked for have gone since followers were last due.
     passed: u32,
     may_read_at: Time,
     pub guests: Guests,
-    /// One for each seat at most.
-    pub referrals: Vec<Referral>,
+    /// One for each child at most.
+    pub sponsored: Vec<Sponsored>,
 }
 
-/// What followers say.
+/// Questions.
 impl Serving {
     pub fn ids(&self) -> impl ExactSizeIterator<Item = FollowerId> {
-        self.seats.iter().map(|seat| seat.id)
+        self.children.iter().map(|child| child.id)
     }
 
-    /// The links of this node's own followers. Custody never hears of a guest.
+    /// The links of this node's own followers. A guest is another's.
     pub fn links(&self) -> impl Iterator<Item = (PeerId, &Link)> {
-        let own = self.seats.iter().filter(|seat| !is_guest(seat.id));
-        own.map(|seat| (seat.id.connection(), &seat.session.link))
+        let own = self.children.iter().filter(|child| !is_guest(child.id));
+        own.map(|child| (child.id.connection(), &child.session.link))
+    }
+
+    /// Those of them that custody knows of.
+    pub fn reported_links(&self) -> impl Iterator<Item = (PeerId, &Link)> {
+        let reported = self.children.iter().filter(|child| child.is_reported);
+        reported.map(|child| (child.id.connection(), &child.session.link))
+    }
+
+    /// The others.
+    pub fn unreported_links(&self) -> impl Iterator<Item = (PeerId, &Link)> {
+        let strangers = self.children.iter().filter(|it| !it.is_reported && !is_guest(it.id));
+        strangers.map(|child| (child.id.connection(), &child.session.link))
     }
 
     /// Our aliases for the blocks that followers are being sent.
     pub fn aliases(&self) -> impl Iterator<Item = Alias> {
-        self.seats.iter().flat_map(|seat| &seat.feeds).map(|feed| feed.alias)
+        self.children.iter().flat_map(|it| it.feeds.iter().chain(&it.sent)).map(|feed| feed.alias)
     }
 
-    /// The blocks of which each is still owed some.
-    pub fn unfinished(&self) -> impl Iterator<Item = (FollowerId, BlockId)> {
-        self.seats.iter().flat_map(|seat| {
-            seat.feeds.iter().filter(|feed| !feed.is_done()).map(|feed| (seat.id, feed.id))
-        })
+    /// The blocks of which some follower is still owed something.
+    pub fn unfinished(&self) -> impl Iterator<Item = BlockId> {
+        self.children.iter().flat_map(|child| &child.feeds).map(|feed| feed.id)
     }
 
-    fn seat(&mut self, id: FollowerId) -> Option<&mut Seat> {
-        self.seats.iter_mut().find(|seat| seat.id == id)
+    /// How many seats this node has, and how many of them are free.
+    pub fn seats(&self) -> (u32, u32) {
+        (self.seats.count(), self.seats.count().saturating_sub(self.seats.taken()))
+    }
+
+    /// True if a follower is to hear of this proposer's blocks and slices.
+    pub fn is_subscribed(&self, id: FollowerId, proposer: &PublicKey) -> bool {
+        self.seats.claim(id).is_some_and(|claim| claim.subscription.wants_headers)
+            || self.seats.share(id, proposer).0.seats() > 0
+    }
+}
+
+/// What followers say.
+impl Serving {
+    pub fn new(now: Time, config: &Config) -> Self {
+        Self {
+            children: Vec::new(),
+            seats: Seats::new(now, config.slot_duration, config.max_serve),
+            introductions: Introductions::default(),
+            newcomer: None,
+            requests: Requests::default(),
+            turns: Default::default(),
+            ceiling: config.max_serve.map(|rate| Bucket::new(rate, CEILING_CREDIT)),
+            passed: 0,
+            may_read_at: Time::ZERO,
+            guests: Guests::default(),
+            sponsored: Vec::new(),
+        }
+    }
+
+    fn child(&mut self, id: FollowerId) -> Option<&mut Child> {
+        self.children.iter_mut().find(|child| child.id == id)
+    }
+
+    pub fn on_newcomer(&mut self, id: FollowerId, newcomer: Newcomer) {
+        self.newcomer = Some((id, newcomer));
     }
 
     pub fn on_connected(&mut self, cx: &mut Cx, id: FollowerId, packet_bytes: usize) {
-        let now = cx.now;
         self.on_disconnected(cx, id);
-        report_link(cx, id, Report::LinkUp);
-        self.seats.push(Seat {
-            id,
-            session: Session::new(now, packet_bytes),
-            feeds: Vec::new(),
-            live_run: 0,
-            stopped: None,
-            readers: Default::default(),
-            read_at: now,
-            precedence: 0,
-            precedence_since: now,
-            is_starved: true,
-            is_clogged: false,
-        });
+        let newcomer = self.newcomer.take().filter(|it| it.0 == id && !is_guest(id)).map(|it| it.1);
+        self.children.push(Child::new(cx.now, id, packet_bytes));
+        self.seats.add(cx.now, id, newcomer);
+        if newcomer.is_none_or(|it| it.welcome == Welcome::Listed) {
+            self.report_link(cx, id);
+        }
+    }
+
+    /// Tells custody of a link, unless it knows. It never hears of a guest.
+    pub fn report_link(&mut self, cx: &mut Cx, id: FollowerId) {
+        if let Some(child) = self.child(id).filter(|it| !it.is_reported && !is_guest(id)) {
+            child.is_reported = true;
+            cx.report(Report::LinkUp(id.connection()));
+        }
     }
 
     pub fn on_disconnected(&mut self, cx: &mut Cx, id: FollowerId) {
-        if self.seats.extract_if(.., |seat| seat.id == id).next().is_some() {
-            report_link(cx, id, Report::LinkDown);
+        self.seats.remove(id);
+        self.introductions.forget(id);
+        if self.children.extract_if(.., |it| it.id == id).next().is_some_and(|it| it.is_reported) {
+            cx.report(Report::LinkDown(id.connection()));
         }
     }
 
     /// Takes in a packet, and gives the messages whose turn has come.
     pub fn on_packet(&mut self, cx: &mut Cx, id: FollowerId, packet: Packet) -> Vec<Message> {
-        let Some(seat) = self.seats.iter_mut().find(|seat| seat.id == id) else {
+        let Some(child) = self.children.iter_mut().find(|child| child.id == id) else {
             return Vec::new();
         };
         if let Some(ack) = &packet.ack {
             let mut lost = Vec::new();
-            seat.session.link.acknowledged(cx.now, ack, &mut lost);
-            seat.on_lost(lost);
+            child.session.link.acknowledged(cx.now, ack, &mut lost);
+            child.on_settled(lost);
         }
         let (stamp, wire_bytes) = (packet.stamp, packet.wire_bytes());
         let (now, all) = (cx.now, &mut self.requests);
         all.set_keys(usize::MAX, cx.scale);
         let take = |link: &mut Bucket, price| all.take(now, id.connection(), link, price);
-        let stamp = stamp.filter(|_| seat.session.pays(cx, &packet, take));
-        let link = &mut seat.session.link;
+        let stamp = stamp.filter(|_| child.session.pays(cx, &packet, take));
+        let link = &mut child.session.link;
         let taken = stamp.and_then(|it| link.receive(cx.now, it, wire_bytes, packet.messages));
         taken.map(|(_, messages)| messages).unwrap_or_default()
     }
 
-    /// `is_capped` says that a proposer's cap limits this block. No one slot's allowance may then be
-    /// enough for all followers, so one that turns to it from another slot of its root goes on.
+    /// Returns true the first time that a follower wants headers.
+    pub fn on_subscribe(
+        &mut self,
+        now: Time,
+        id: FollowerId,
+        mut subscription: Subscription,
+    ) -> bool {
+        let wants_headers = subscription.wants_headers;
+        if is_guest(id) {
+            subscription.seated = Default::default();
+        }
+        self.seats.subscribe(id, subscription);
+        self.send_offers(now, false);
+        self.child(id)
+            .is_some_and(|it| wants_headers && !std::mem::replace(&mut it.is_greeted, true))
+    }
+
+    fn send_offers(&mut self, now: Time, is_routine: bool) {
+        for (id, offer) in self.seats.offers(now, is_routine) {
+            self.send(id, Relay::Offer { offer }.into());
+        }
+    }
+
+    /// Names the relays among this node's children, and its own `sources`.
+    pub fn on_want_referrals(
+        &mut self,
+        cx: &mut Cx,
+        (id, wanted): (FollowerId, Stripes),
+        sources: impl Iterator<Item = Referral>,
+    ) {
+        let nodes = (&self.seats, &self.children[..]);
+        if let Some(message) = self.introductions.refer(cx, (id, wanted), nodes, sources) {
+            self.send(id, message.into());
+        }
+    }
+
+    pub fn on_want_dial_back(&mut self, cx: &mut Cx, id: FollowerId) {
+        if let Some((helper, message)) = self.introductions.dial_back(cx, id, &self.seats) {
+            self.send(helper, message.into());
+        }
+    }
+
+    /// A follower asks for chunks of a block, which is live since some time or is old.
     pub fn on_follow(
         &mut self,
         cx: &mut Cx,
         id: FollowerId,
-        (record, is_live): (&Record, bool),
-        stripe: Stripe,
-        is_capped: bool,
+        named: (&Label, Alias),
+        live_since: Option<Time>,
+        portion: &Portion,
     ) {
-        let Some(Seat { feeds, stopped, precedence, precedence_since, .. }) = self.seat(id) else {
-            return;
-        };
-        let root = record.id().root;
-        if feeds.iter().any(|feed| feed.id.root == root) {
-            return;
-        } else if feeds.len() >= MAX_FEEDS * cx.scale {
-            return cx.count_drop(Dropped::Request);
-        }
-        if is_live && stripe.count == 1 && record.seen_at > *precedence_since {
-            *precedence = record.label.commitment().layout().k();
-            *precedence_since = record.seen_at;
-        }
-        let position = feeds.partition_point(|feed| feed.is_live || !is_live);
-        let mut feed = Feed::new(record, is_live, stripe);
-        let is_twin = |earlier: &Feed| earlier.id.root == root && earlier.id != feed.id;
-        if let Some(earlier) = stopped.take().filter(|it| is_capped && is_twin(it)) {
-            feed.resume(&earlier);
-        }
-        feeds.insert(position, feed);
-    }
-
-    pub fn on_follow_slice(
-        &mut self,
-        cx: &mut Cx,
-        id: FollowerId,
-        slice: &BlobRecord,
-        stripe: Stripe,
-    ) {
-        let Some(Seat { feeds, .. }) = self.seat(id) else { return };
-        if feeds.len() >= MAX_FEEDS {
-            cx.count_drop(Dropped::Request);
-        } else if feeds.iter().all(|feed| feed.id != slice.header.id()) {
-            let feed = Feed::of((Label::Blob(slice.header.clone()), slice.alias), true, stripe);
-            feeds.insert(feeds.partition_point(|feed| feed.is_live), feed);
+        let Some(child) = self.child(id) else { return };
+        let others = child.feeds.iter().filter(|feed| feed.id.root != named.0.id().root);
+        match others.count() < MAX_FEEDS * cx.scale {
+            true => child.open(Feed::asked(cx.now, named, live_since, portion)),
+            false => cx.count_drop(Dropped::Request),
         }
     }
 
     pub fn on_stop(&mut self, id: FollowerId, root: Root) {
-        if let Some(seat) = self.seat(id) {
-            seat.stopped = seat.feeds.extract_if(.., |feed| feed.id.root == root).next();
-            for reader in &mut seat.readers {
-                reader.read.take_if(|(of, _)| *of == root);
-            }
-        }
+        self.child(id).into_iter().for_each(|child| child.stop(root));
     }
 }
 
 /// What they are sent.
 impl Serving {
     pub fn send(&mut self, id: FollowerId, message: Message) {
-        if let Some(seat) = self.seat(id) {
-            seat.is_clogged |= !seat.session.link.send(message);
+        if let Some(child) = self.child(id) {
+            child.send(message);
         }
+    }
+
+    /// A live block or slice has been admitted.
+    pub fn on_block(&mut self, now: Time, label: &Label) {
+        self.seats.load.on_block(now, label.commitment().layout().block_bytes());
+    }
+
+    /// Begins to send a follower its share of a new block. Gives the message that tells it so, which must go just
+    /// before the announcement. A follower that is behind is pushed nothing, and asks for what it can take.
+    pub fn push(&mut self, cx: &Cx, id: FollowerId, named: (&Label, Alias)) -> Option<Message> {
+        let (share, is_relay) = self.seats.share(id, &named.0.proposer()?);
+        let child = self.child(id).filter(|it| it.feeds.len() < MAX_FEEDS * cx.scale)?;
+        let has_root = child.feeds.iter().any(|feed| feed.id.root == named.0.id().root);
+        if share.stripes().is_empty() || has_root {
+            return None;
+        }
+        let feed = Feed::pushed(cx.now, named, share, is_relay);
+        let message =
+            Relay::Pushing { alias: named.1, stripes: share.stripes(), count: feed.owed() };
+        child.open(feed);
+        Some(message.into())
+    }
+
+    /// When the operator's ceiling next allows a piece.
+    fn ceiling_at(&self) -> Time {
+        self.ceiling.as_ref().map_or(Time::ZERO, Bucket::free_at)
+    }
+
+    fn spend(&mut self, now: Time, packet: &Packet) {
+        self.ceiling.iter_mut().for_each(|ceiling| ceiling.spend(now, packet.wire_bytes()));
     }
 
     /// The next packet without a piece. `allowed_at` says when the upload budget allows one on a link.
@@ -337,40 +328,57 @@ impl Serving {
         allowed_at: impl Fn(FollowerId, &Link) -> Time,
         own_queue: impl Fn(FollowerId) -> Duration,
     ) -> Option<(FollowerId, Packet)> {
-        let is_due = |seat: &&mut Seat| seat.control_at(now, &allowed_at) <= now;
-        self.seats.iter_mut().filter(is_due).find_map(|seat| {
+        if self.ceiling_at().before(CONTROL_LEAD) > now {
+            return None;
+        }
+        let is_due = |child: &&mut Child| child.control_at(now, &allowed_at) <= now;
+        let (id, packet) = self.children.iter_mut().filter(is_due).find_map(|child| {
             let mut lost = Vec::new();
-            let intake = Intake { own_queue: own_queue(seat.id), ..NO_INTAKE };
-            let packet = seat.session.link.poll(now, intake, &mut lost);
-            seat.on_lost(lost);
-            Some((seat.id, packet?))
-        })
+            let intake = Intake { own_queue: own_queue(child.id), ..NO_INTAKE };
+            let packet = child.session.link.poll(now, intake, &mut lost);
+            child.on_settled(lost);
+            Some((child.id, packet?))
+        })?;
+        self.spend(now, &packet);
+        Some((id, packet))
     }
 
-    /// The next piece, if the uplink `has_room`. Followers take turns, each within its own grant.
-    /// `source` says where a block's chunks are to be had.
+    /// The next piece, if the uplink `has_room`. Relays get their stripes first, since others wait for them. Otherwise
+    /// followers take turns, each within its own grant. `source` says where a block's chunks are to be had.
     pub fn next_piece<'a>(
         &mut self,
         now: Time,
         has_room: bool,
         source: impl Fn(FollowerId, BlockId) -> Source<'a>,
     ) -> Option<(FollowerId, Packet)> {
-        let (position, piece) =
-            self.seats.iter_mut().enumerate().find_map(|(position, seat)| {
-                let may_go = has_room && seat.session.link.ready_at().is_some_and(|at| at <= now);
-                let id = seat.id;
-                let piece =
-                    may_go.then(|| seat.next_piece(now, |feed| source(id, feed.id))).flatten();
-                seat.is_starved =
-                    seat.feeds.iter().all(Feed::is_done) || (may_go && piece.is_none());
-                Some((position, piece?))
-            })?;
-        let seat = &mut self.seats[position];
-        let sent = (seat.id, seat.session.link.carry(now, piece, || NO_INTAKE));
-        seat.precedence = seat.precedence.saturating_sub(1);
-        self.run = if position == 0 && seat.precedence == 0 { (self.run + 1) % RUN } else { 1 };
-        self.seats.rotate_left(position + usize::from(self.run == 0));
-        Some(sent)
+        let (has_room, count) = (has_room && self.ceiling_at() <= now, self.children.len());
+        for (turn, only_urgent) in self.turns.iter_mut().zip([true, false]) {
+            let start = turn.position.min(count);
+            for position in (start..count).chain(0..start) {
+                let child = &mut self.children[position];
+                child.is_starved = child.feeds.is_empty();
+                let may_go = has_room
+                    && child.feeds.iter().any(|feed| !only_urgent || feed.is_urgent())
+                    && child.session.link.ready_at().is_some_and(|at| at <= now);
+                if !may_go {
+                    continue;
+                }
+                let id = child.id;
+                let Some(piece) = child.next_piece(now, only_urgent, |block| source(id, block))
+                else {
+                    child.is_starved = true;
+                    continue;
+                };
+                let packet = child.session.link.carry(now, piece, || NO_INTAKE);
+                child.precedence = child.precedence.saturating_sub(1);
+                let goes_on = position == turn.position && child.precedence == 0;
+                turn.run = if goes_on { (turn.run + 1) % RUN } else { 1 };
+                turn.position = position + usize::from(turn.run == 0);
+                self.spend(now, &packet);
+                return Some((id, packet));
+            }
+        }
+        None
     }
 
     /// When it may next have a packet, if the uplink has room for pieces at `room_at`.
@@ -380,12 +388,14 @@ impl Serving {
         room_at: Time,
         allowed_at: impl Fn(FollowerId, &Link) -> Time,
     ) -> Time {
-        let due = |seat: &Seat| {
-            let link = &seat.session.link;
-            let piece_at = link.ready_at().filter(|_| !seat.is_starved).unwrap_or(Time::NEVER);
-            seat.control_at(now, &allowed_at).min(piece_at.max(room_at))
+        let (room_at, control_room_at) =
+            (room_at.max(self.ceiling_at()), self.ceiling_at().before(CONTROL_LEAD));
+        let due = |child: &Child| {
+            let ready_at = (!child.is_starved).then(|| child.session.link.ready_at()).flatten();
+            let control_at = child.control_at(now, &allowed_at).max(control_room_at);
+            control_at.min(ready_at.unwrap_or(Time::NEVER).max(room_at))
         };
-        self.seats.iter().map(due).min().unwrap_or(Time::NEVER)
+        self.children.iter().map(due).min().unwrap_or(Time::NEVER)
     }
 
     /// A piece that a validator has asked for has gone at the scavenger's pace.
@@ -400,11 +410,11 @@ impl Serving {
 
     /// Whether followers have waited long enough for the disk to be idle.
     pub fn is_read_due(&self, now: Time) -> bool {
-        self.seats.iter().all(|seat| now - seat.read_at >= DISK_PATIENCE)
+        self.children.iter().all(|child| now - child.read_at >= DISK_PATIENCE)
     }
 
     pub fn waits_for_disk(&self) -> bool {
-        self.seats.iter().flat_map(|seat| &seat.readers).any(|reader| reader.waits_for.is_some())
+        self.children.iter().flat_map(|it| &it.readers).any(|reader| reader.waits_for.is_some())
     }
 
     /// The chunks to read for the followers that have waited longest. `on_disk` gives a root's. Those that
@@ -415,9 +425,10 @@ impl Serving {
         on_disk: impl Fn(Root) -> IndexSet,
     ) -> Vec<(BlockId, IndexSet)> {
         let (mut reads, mut left_bytes) = (Vec::<(BlockId, IndexSet)>::new(), READ_BYTES);
-        let mut seats = Vec::from_iter(self.seats.iter_mut().filter(|_| now >= self.may_read_at));
-        seats.sort_by_key(|seat| seat.read_at);
-        for Seat { feeds, readers, read_at, .. } in seats {
+        let mut children =
+            Vec::from_iter(self.children.iter_mut().filter(|_| now >= self.may_read_at));
+        children.sort_by_key(|child| child.read_at);
+        for Child { feeds, readers, read_at, .. } in children {
             for reader in readers.iter_mut().rev() {
                 let feed = feeds.iter().find(|feed| Some(feed.id.root) == reader.waits_for);
                 let Some(feed) = feed else {
@@ -445,7 +456,7 @@ impl Serving {
     /// The disk has answered, with nothing if the read failed. It may have been another part's read.
     pub fn on_loaded(&mut self, now: Time, root: Root, pieces: Option<&Pieces>) {
         let Some(pieces) = pieces else { return self.may_read_at = now + PAUSE };
-        let readers = self.seats.iter_mut().flat_map(|seat| &mut seat.readers);
+        let readers = self.children.iter_mut().flat_map(|it| &mut it.readers);
         for (of, held) in readers.filter_map(|reader| reader.read.as_mut()) {
             if *of == root && held.count() == 0 {
                 held.add(pieces);
@@ -453,27 +464,35 @@ impl Serving {
         }
     }
 
-    /// Closes the links that do not work, and returns their followers.
-    pub fn tend(&mut self, cx: &mut Cx) -> Vec<FollowerId> {
-        let now = cx.now;
-        let gone = self.seats.extract_if(.., |seat| seat.is_clogged || seat.session.is_dead(now));
-        let close = |seat: Seat| {
-            cx.counters.dropped.add(Dropped::ClogLink, seat.is_clogged.into());
-            cx.output(Output::Close(seat.id.connection()));
-            report_link(cx, seat.id, Report::LinkDown);
-            seat.id
-        };
-        gone.map(close).collect()
+    /// Housekeeping. Reviews the seats, closes the links that do not work or must make room, and returns their followers.
+    pub fn tend(&mut self, cx: &mut Cx, supply: Supply) -> Vec<FollowerId> {
+        let (now, mut gone) = (cx.now, Vec::new());
+        for child in &mut self.children {
+            child.feeds.retain(|feed| now - feed.moved_at < STALE_FEED);
+            child.session.keep_alive(now, session::IDLE_CHILD);
+            cx.counters.dropped.add(Dropped::ClogLink, child.is_clogged.into());
+            gone.extend((child.is_clogged || child.session.is_dead(now)).then_some(child.id));
+        }
+        gone.iter().for_each(|&id| self.close(cx, id));
+        while let Some(id) = self.seats.end_visit(now) {
+            self.close(cx, id);
+            gone.push(id);
+        }
+        self.seats.resupply(supply);
+        self.send_offers(now, true);
+        gone
+    }
+
+    fn close(&mut self, cx: &mut Cx, id: FollowerId) {
+        cx.output(Output::Close(id.connection()));
+        self.on_disconnected(cx, id);
     }
 
     pub fn check_invariants(&self, cx: &Cx) {
-        assert!(self.seats.iter().all(|seat| seat.feeds.len() <= MAX_FEEDS * cx.scale));
-    }
-}
-
-fn report_link(cx: &mut Cx, id: FollowerId, report: fn(PeerId) -> Report) {
-    if !is_guest(id) {
-        cx.report(report(id.connection()));
+        let most = MAX_FEEDS * cx.scale + child::MAX_SENT;
+        assert!(self.children.iter().all(|it| it.feeds.len() <= most && it.sent.len() <= most));
+        assert_eq!(self.seats.claims().count(), self.children.len());
+        self.seats.check_invariants();
     }
 }
 

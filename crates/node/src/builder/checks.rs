@@ -42,6 +42,7 @@ impl Builder {
         check_range("number of coding threads", self.coding_threads, CODING_THREADS)?;
         check_range("clock's stretch", self.clock.stretch(), STRETCHES)?;
         check_ceiling("max_up_mbps", config.max_up)?;
+        check_ceiling("serve_mbps", config.max_serve)?;
         check_ceiling("max_down_mbps", config.max_down)?;
         let retained = config.retained_slots.unwrap_or(config.calendar().retained());
         check_range("number of retained slots", retained, Config::RETENTIONS)?;

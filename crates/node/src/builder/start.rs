@@ -87,7 +87,8 @@ impl Builder {
         let kind = if config.upstreams.is_empty() { Kind::Validator } else { Kind::Follower };
         let mut transport = Transport::new(&config.chain, &config.key, kind, socket);
         transport.helpers.set_cores(cores());
-        transport.seats = self.following.seats();
+        transport.places = self.following.places(config.is_public);
+        config.serves_strangers = transport.places.are_open();
         let mut addresses = list_epochs(in_use, slot, calendar, mailer.clone());
         config.withdrawn_sets = sets.withdrawn(&addresses);
         addresses.upstreams = self.following.upstreams;

@@ -42,8 +42,10 @@ const LARGE_EPOCHS: (usize, usize) = (256, 256 * 10_000);
 const MAX_KEYS: usize = 50_000;
 
 pub struct AddressBook {
-    /// A follower dials these and nobody else. The last may be its deputy. Each one's [`PeerId`] is its position here.
+    /// A follower's. Each one's [`PeerId`] is its position here.
     pub upstreams: Vec<Upstream>,
+    /// The other sources that its protocol has found. It dials nobody else.
+    found: BTreeMap<PeerId, Upstream>,
     /// Oldest first, and never empty.
     epochs: Vec<Arc<Epoch>>,
     /// The one that was made last. Its table has every key since the start.
@@ -98,6 +100,7 @@ impl AddressBook {
         let print = EpochPrint::of(&first);
         Self {
             upstreams: Vec::new(),
+            found: BTreeMap::new(),
             latest: epochs[0].clone(),
             epochs,
             oldest: 0,
@@ -199,17 +202,32 @@ impl AddressBook {
         self.epochs[1..].partition_point(|next| next.first_slot() <= slot)
     }
 
-    /// Names a follower's deputy, which comes after its upstreams, or forgets it.
-    pub fn assign_deputy(&mut self, peer: PeerId, key: Option<PublicKey>) {
-        self.upstreams.truncate(peer.index());
-        self.upstreams.extend(key.map(|key| Upstream { key, address: None }));
+    /// Names a source that a follower has found, or forgets it. A dial fails if a peer may not have it go to that address.
+    pub fn assign_source(
+        &mut self,
+        peer: PeerId,
+        node: Option<(PublicKey, Option<SocketAddr>)>,
+        members: &Membership,
+    ) {
         self.names.entry(peer).and_modify(|name| (name.address, name.waiting) = (None, None));
+        self.found.remove(&peer);
+        if let Some((key, address)) =
+            node.filter(|it| it.1.is_none_or(|at| self.policy(members, Vec::new()).allows(at)))
+        {
+            self.found.insert(peer, Upstream { key, address: address.map(|it| it.to_string()) });
+        }
     }
 
-    /// The key of a validator, or of a follower's upstream.
+    /// True if this is a connection that a follower has dialled, and not to an upstream.
+    pub fn is_found(&self, peer: PeerId) -> bool {
+        !self.upstreams.is_empty() && peer.index() >= self.upstreams.len()
+    }
+
+    /// The key of a validator, or of a follower's source.
     pub fn key_of(&self, peer: PeerId) -> Option<PublicKey> {
-        let upstream = self.upstreams.get(peer.index()).map(|upstream| upstream.key);
-        upstream.or_else(|| self.epochs.iter().find_map(|epoch| Some(epoch.validator(peer)?.key)))
+        let source = self.upstreams.get(peer.index()).or_else(|| self.found.get(&peer));
+        let validator = || self.epochs.iter().find_map(|epoch| Some(epoch.validator(peer)?.key));
+        if self.upstreams.is_empty() { validator() } else { source.map(|it| it.key) }
     }
 
     /// Tells the transport which validators are welcome. At a follower, none is.
@@ -257,9 +275,10 @@ impl AddressBook {
     /// moved yet, so dials take turns: the present one, the newest, and one of those between. To a node that
     /// replays, all of history is the future.
     fn locate(&mut self, slot: Slot, peer: PeerId) -> Option<(PublicKey, String)> {
-        let peer = match self.upstreams.get(peer.index()) {
+        let peer = match self.upstreams.get(peer.index()).or_else(|| self.found.get(&peer)) {
             Some(Upstream { key, address: Some(address) }) => return Some((*key, address.clone())),
             Some(Upstream { key, .. }) => self.epochs.iter().find_map(|epoch| epoch.find(key))?,
+            None if self.is_found(peer) => return None,
             None => peer,
         };
         let (begun, coming) =

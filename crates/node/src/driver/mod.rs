@@ -295,6 +295,8 @@ impl Host for Driver {
         if let Some(input) = self.locator.poll_input() {
             return Some(input);
         }
+        // A source that a follower has found may simply be full.
+        self.transport.refusals.retain(|&peer, _| !self.addresses.is_found(peer));
         let beacon = self.transport.poll_beacon().map(|(peer, it)| Input::Beacon(peer, it));
         let spare = |(peer, message)| custody::Input::Spare(peer, message).into();
         let refused = |(peer, slot)| custody::Input::Refused(peer, slot).into();
@@ -408,9 +410,11 @@ impl Driver {
             Close(peer) => {
                 self.transport.close(self.now, peer);
             }
-            live::Output::Assign(peer, key) => match swell_protocol::FollowerId::of(peer) {
-                Some(_) => self.transport.seats.assign_guest(peer, key),
-                None => self.addresses.assign_deputy(peer, key),
+            live::Output::Assign(peer, node) => match swell_protocol::FollowerId::of(peer) {
+                Some(_) => self.transport.places.assign_guest(peer, node.map(|(key, _)| key)),
+                None => {
+                    self.addresses.assign_source(peer, node, self.engine.swarm().live().members())
+                }
             },
             Rebuild(block, commitment, pieces) => {
                 let live = self.engine.swarm().live();

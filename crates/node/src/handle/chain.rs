@@ -117,7 +117,16 @@ impl Node {
         followers: Vec<PublicKey>,
         others: usize,
     ) -> Result<(), Error> {
-        check_followers(&followers, others)?;
+        self.assign_places(followers, Some(others)).await
+    }
+
+    /// Does the work of [`set_followers`](Self::set_followers). With no number of `others`, the roster decides.
+    pub(crate) async fn assign_places(
+        &self,
+        followers: Vec<PublicKey>,
+        others: Option<usize>,
+    ) -> Result<(), Error> {
+        check_followers(&followers, others.unwrap_or(0))?;
         self.ask(move |driver| {
             driver.transport.set_followers(driver.now, &followers, others);
             driver.addresses.brief(&mut driver.transport);

@@ -165,7 +165,9 @@ impl Transport {
             _ => (
                 key.and_then(|key| match kind {
                     Kind::Validator => self.epochs.iter().find_map(|epoch| epoch.find(&key)),
-                    Kind::Follower => self.seats.take(key, |seat| self.by_peer.contains_key(&seat)),
+                    Kind::Follower => {
+                        self.places.take(key, |seat| self.by_peer.contains_key(&seat))
+                    }
                 }),
                 "refused a key that is not in the roster; if it is a validator's, update the \
                  roster, and if it is to follow this node, add it to `followers`",
@@ -209,11 +211,16 @@ impl Transport {
         }
         session.is_announced = false;
         session.bypass.iter().for_each(|it| self.openers.insert(session.origin, &it.opener));
-        let packet_bytes = session.frame_bytes;
+        let (packet_bytes, remote) = (session.frame_bytes, session.remote());
         self.by_peer.insert(peer, handle);
         self.dials.retain(|dial| dial.peer != peer);
         self.unreached.remove(&peer);
         self.note_path(handle, peer);
+        if let Some(newcomer) =
+            self.places.newcomer(peer, remote, |it| self.by_peer.contains_key(&it))
+        {
+            self.inputs.push_back(Input::Newcomer(peer, newcomer));
+        }
         self.inputs.push_back(Input::Connected { peer, packet_bytes, version: VERSION });
     }
 

@@ -65,7 +65,7 @@ use swell_protocol::wire::Packet;
 use swell_protocol::{ChainId, Epoch, PeerId, PublicKey, SecretKey, Slot, Time};
 
 use crate::clock::Now;
-use crate::followers::Seats;
+use crate::followers::Places;
 use crate::socket::{Route, Socket};
 use allowance::Allowance;
 use budget::{Budget, Priority, Rate};
@@ -105,7 +105,7 @@ pub struct Transport {
     /// Their validators may connect.
     epochs: Vec<Arc<Epoch>>,
     /// So may these followers.
-    pub seats: Seats,
+    pub places: Places,
     /// The slot that this node names when it refuses a key. A leaver learns from it that its blocks have expired.
     pub slot: Slot,
     /// The slots that peers have named when they refused this node's key, until the driver takes them.
@@ -162,8 +162,8 @@ impl Transport {
             epochs: Vec::new(),
             slot: 0,
             refusals: BTreeMap::new(),
-            seats: Seats::default(),
             records: lookup::Records::default(),
+            places: Places::default(),
             endpoint: settings.endpoint(),
             passes: settings.passes(),
             settings,
@@ -195,7 +195,7 @@ impl Transport {
     pub fn admit(&mut self, epochs: Vec<Arc<Epoch>>, addresses: HashSet<SocketAddr>) {
         let validators = epochs.iter().flat_map(|epoch| epoch.roster().validators());
         let validators = validators.map(|it| (it.key, it.address.is_some()));
-        let keys = || self.seats.listed().map(|key| (key, false)).chain(validators.clone());
+        let keys = || self.places.listed().map(|key| (key, false)).chain(validators.clone());
         self.passes.welcome(keys().map(|(key, _)| key));
         self.gate.set_keys(keys());
         self.epochs = epochs;
@@ -203,8 +203,9 @@ impl Transport {
     }
 
     /// Says who may follow this node, and ends the connections of those who no longer may.
-    pub fn set_followers(&mut self, now: Now, listed: &[PublicKey], others: usize) {
-        let unseated = self.seats.assign(listed, others, |seat| self.by_peer.contains_key(&seat));
+    pub fn set_followers(&mut self, now: Now, listed: &[PublicKey], others: Option<usize>) {
+        let unseated = self.places.assign(listed, others, |seat| self.by_peer.contains_key(&seat));
+        self.inputs.push_back(Input::ServesStrangers(self.places.are_open()));
         for handle in (0..self.sessions.len()).map(ConnectionHandle) {
             if let Some(session) = &self.sessions[handle.0]
                 && let Stage::Settled(seat) | Stage::Aside(seat) = session.stage
@@ -227,7 +228,7 @@ impl Transport {
 
     /// Says how much of the uplink no block needs at present, in bytes a second.
     pub fn set_idle_uplink(&mut self, rate: impl FnOnce() -> f64) {
-        if self.seats.are_open() {
+        if self.places.are_open() {
             self.gate.set_idle_uplink(rate());
         }
     }

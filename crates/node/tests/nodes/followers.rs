@@ -67,14 +67,15 @@ async fn followers_get_live_and_old_blocks_from_validators_and_from_each_other()
 
     eventually(async || !nodes[4].custody(old_root).unwrap().is_empty()).await;
     nodes.pop().unwrap().shutdown().await;
-    nodes.drain(2..).for_each(drop);
-    nodes.extend([start(4, &[1, 2, 3], 5), start(5, &[4], 0)]);
+    // A quorum stays, and of the follower's upstreams only one.
+    drop(nodes.pop());
+    nodes.extend([start(4, &[1, 3], 5), start(5, &[4], 0)]);
     advance(&nodes, 20).await;
-    ready(&nodes[2..]).await;
+    ready(&nodes[3..]).await;
     let new = block(1, 500_000);
     let new_root = nodes[0].publish(20, new.clone()).await.unwrap().root();
-    assert_everywhere(&nodes[3..], new_root, &new).await;
-    assert_everywhere(&nodes[3..], old_root, &old).await;
+    assert_everywhere(&nodes[4..], new_root, &new).await;
+    assert_everywhere(&nodes[4..], old_root, &old).await;
     let status = nodes[1].status().await.unwrap().swarm;
     assert!(status.followers == 1 && status.peers.iter().all(|it| it.key != key(4).public()));
 }

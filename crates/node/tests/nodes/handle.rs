@@ -56,6 +56,7 @@ async fn a_dispersed_block_outlives_its_proposer_and_a_restart_of_everyone_else(
     let root = publication.root();
     let certificate = publication.dispersed(PATIENCE).await.unwrap();
     let roster = RosterFile {
+        public: false,
         chain: "test".into(),
         genesis_unix_ms: None,
         slot_ms: 6000,

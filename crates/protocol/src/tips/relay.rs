@@ -114,14 +114,21 @@ impl Relay {
         own: &BTreeSet<PublicKey>,
         board: &Board,
     ) -> BTreeSet<PublicKey> {
-        let link =
-            |peer| links.all.binary_search_by_key(&peer, |it| it.peer).ok().map(|at| links.all[at]);
+        let link = |peer| match links.all.binary_search_by_key(&peer, |it| it.peer) {
+            Ok(at) => Some(links.all[at]),
+            Err(_) => links.of_trees.iter().find(|it| it.peer == peer).copied(),
+        };
         self.asked.retain(|&peer, _| link(peer).is_some());
         self.children.retain(|&peer, child| {
             link(peer).inspect(|link| child.is_clogged = link.backlog >= MAX_BACKLOG).is_some()
         });
         let is_follower = !cx.config.upstreams.is_empty();
-        let sources = links.all.iter().filter(|it| is_follower && it.is_live).map(|it| it.peer);
+        let sources = links
+            .all
+            .iter()
+            .chain(&links.of_trees)
+            .filter(|it| is_follower && it.is_live)
+            .map(|it| it.peer);
         self.sources = sources.filter(|&peer| FollowerId::of(peer).is_none()).collect();
         let direct = |key: &PublicKey| {
             let named =

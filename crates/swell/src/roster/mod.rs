@@ -72,6 +72,9 @@ pub struct Chain {
     /// The longest block
     #[arg(long, default_value_t = 32_000_000, value_name = "BYTES", value_parser = clap::value_parser!(u64).range(..=swell_codec::MAX_BLOCK_BYTES))]
     max_block_bytes: u64,
+    /// Anybody may follow, and every node serves strangers unless it sets --other-followers
+    #[arg(long)]
+    public: bool,
 }
 
 impl Chain {
@@ -97,6 +100,7 @@ impl Chain {
             rounds_per_height: self.rounds_per_height.and_then(NonZeroU64::new),
             retained_slots: self.retained_slots,
             max_block_bytes: self.max_block_bytes,
+            public: self.public,
             epochs: vec![epoch],
         })
     }

@@ -52,6 +52,8 @@ pub enum Report {
 pub struct Links {
     /// Every link, in the order of peers.
     pub all: Vec<Link>,
+    /// The links of the followers' trees that are not among those. Only tips are reported from them.
+    pub of_trees: Vec<Link>,
     /// How many more dials the uplink and the proposer's cap allow before the next tick.
     pub dial_budget: usize,
     /// True while the proposer's cap leaves little room for messages.

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use bytes::{BufMut, Bytes};
 
 use super::primitives::{Count, Field, Into, Sink, get, take};
+use super::relay::Relay;
 use super::run::ChunkHeader;
 use super::{Ack, Hop, Load, MAX_PACKET_BYTES, Malformed, Message, Packet, Piece, PieceId, Stamp};
-use super::{Certify, Control, Deputy, Stripe};
+use super::{Certify, Control, Deputy};
 
 // The first byte says what follows. Bits 4 and 5 give a piece's hop, or are zero if there is none.
 const STAMPED: u8 = 1;
@@ -228,9 +229,8 @@ impl Field for Message {
             Self::Window(packets) => sink.put(&31u8).put(packets),
             Self::AnnounceBlob(alias, header) => sink.put(&21u8).put(alias).put(&**header),
             Self::More(block) => sink.put(&22u8).put(block),
-            Self::Follow(block, Stripe { index, count }) => {
-                sink.put(&23u8).put(block).put(index).put(count)
-            }
+            Self::Follow(block, portion) => sink.put(&23u8).put(block).put(portion),
+            Self::Relay(message) => sink.put(&44u8).put(message),
             Self::Reserve(block, is_reserved) => sink.put(&24u8).put(block).put(is_reserved),
             Self::Extra(block, chunks) => sink.put(&27u8).put(block).put(&chunks.cast_unsigned()),
             Self::AnnounceRoot(alias, root) => sink.put(&25u8).put(alias).put(root),
@@ -288,7 +288,8 @@ impl Field for Message {
             31 => Self::Window(get(input)?),
             21 => Self::AnnounceBlob(get(input)?, Arc::new(get(input)?)),
             22 => Self::More(get(input)?),
-            23 => Self::Follow(get(input)?, Stripe { index: get(input)?, count: get(input)? }),
+            23 => Self::Follow(get(input)?, get(input)?),
+            44 if Relay::is_known(input) => Self::Relay(get(input)?),
             24 => Self::Reserve(get(input)?, get(input)?),
             27 => Self::Extra(get(input)?, get::<u16>(input)?.cast_signed()),
             25 => Self::AnnounceRoot(get(input)?, get(input)?),

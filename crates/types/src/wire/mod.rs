@@ -17,6 +17,7 @@ pub mod grants;
 mod hello;
 pub mod lookup;
 mod primitives;
+pub mod relay;
 pub mod repair;
 mod run;
 pub mod signing;
@@ -261,9 +262,10 @@ pub enum Message {
     LimitTrains(u32),
     /// For the next minute, my socket's buffer has room for only so many of your packets.
     Window(u16),
-    /// From a follower: send me this stripe of the block as you come to hold it, and the others once
-    /// you have its verdict, until I have had k chunks or say `Stop`.
-    Follow(BlockId, Stripe),
+    /// From a follower, for an old block or a live one that has come short: send me this as you come to hold it.
+    Follow(BlockId, Box<relay::Portion>),
+    /// A message about the followers' relay trees.
+    Relay(Box<relay::Relay>),
     /// Whether this block needs my whole downlink. While it does, send it first, and nothing that comes
     /// after it in the order of sending. This replaces any earlier reservation.
     Reserve(BlockId, bool),
@@ -402,25 +404,6 @@ wire_struct! {
         pub fingerprint: u64,
         /// The validators' positions in that set's roster.
         pub positions: IndexSet,
-    }
-}
-
-/// The part of a block that one of a follower's upstreams sends first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Stripe {
-    /// Which stripe.
-    pub index: u8,
-    /// Of how many.
-    pub count: u8,
-}
-
-impl Stripe {
-    /// The one with no group.
-    pub const NONE: Self = Self { index: 0, count: 0 };
-
-    /// Whether this group is in it.
-    pub fn has(self, group: u32) -> bool {
-        group.checked_rem(self.count.into()) == Some(self.index.into())
     }
 }
 

@@ -13,6 +13,9 @@ use proptest::option;
 use proptest::prelude::*;
 use serde_json::{Value, json};
 use swell_codec::{Commitment, MAX_BLOCK_BYTES, Root};
+use swell_types::wire::relay::{
+    Cover, Offer, Path, Portion, Referral, Relay, Role, Share, Stripes, Subscription,
+};
 use swell_types::wire::{
     self, Ack, Hop, List, Load, MAX_PACKET_BYTES, Malformed, Message, Packet, Piece, PieceId,
     Reach, SignedReceipt, Stamp,
@@ -101,6 +104,31 @@ fn example_packets(header: Header, receipt: &Receipt) -> Vec<(&'static str, Pack
     let mut collected = own.clone();
     collected.sign_set(&ChainId::named("tidewater"), &key(2), block);
     let reach = Box::new(Reach { root: block.root, fingerprint: 77, positions: (1..4).into() });
+    let (stripes, address) = (Stripes(0x0102), "192.0.2.1:7400".parse().unwrap());
+    let portion = Portion { count: 300, stripes, held: (3..9).into() };
+    let share = Share { part: stripes, whole: Stripes::only(4) };
+    let subscription = Subscription {
+        number: 2,
+        seated: share,
+        limit: 9,
+        unseated: Share::part_of(Stripes::only(15)),
+        covers: List(vec![Cover { proposer: [1, 2, 3, 4], share }]),
+        wants_headers: true,
+        role: Role::Relay { stripe: 4 },
+    };
+    let offer = Offer {
+        number: 2,
+        granted: stripes,
+        stripes: Stripes::ALL,
+        path: Path { marks: List(vec![[1, 2, 3, 4]]), delay_ms: 60, queue_ms: 20 },
+        seats: 32,
+        taken: 7,
+        taken_by_relays: 4,
+        seat_us: 3200,
+        scarce: Some(11),
+    };
+    let referral =
+        Referral { key: signer, address: Some(address), stripes, delay_ms: 90, rtt_ms: 30 };
     let blob = |content| {
         let (chain, commitment) = (ChainId::named("tidewater"), Commitment::new(9000, [5; 32]));
         let blob = BlobHeader::sign(&chain, &key(1), header.slot, commitment.unwrap(), content);
@@ -165,7 +193,17 @@ fn example_packets(header: Header, receipt: &Receipt) -> Vec<(&'static str, Pack
             saying(wire::Certify::WantSigners { header, positions: (3..9).into() }.into()),
         ),
         ("More", saying(Message::More(block))),
-        ("Follow", saying(Message::Follow(block, wire::Stripe { index: 2, count: 4 }))),
+        ("Follow", saying(Message::Follow(block, Box::new(portion)))),
+        ("RelaySubscribe", saying(Relay::Subscribe { subscription }.into())),
+        ("RelayOffer", saying(Relay::Offer { offer }.into())),
+        ("RelayPushing", saying(Relay::Pushing { alias: 7, stripes, count: 300 }.into())),
+        ("RelayWantReferrals", saying(Relay::WantReferrals { stripes }.into())),
+        (
+            "RelayReferrals",
+            saying(Relay::Referrals { referrals: wire::List(vec![referral]) }.into()),
+        ),
+        ("RelayWantDialBack", saying(Relay::WantDialBack.into())),
+        ("RelayDialBack", saying(Relay::DialBack { key: block.proposer, address }.into())),
         ("Stop", saying(Message::Stop(block))),
         (
             "Want",

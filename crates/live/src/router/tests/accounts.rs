@@ -40,6 +40,7 @@ fn a_live_block_pays_for_its_header_to_a_subscriber() {
 fn a_live_block_pays_for_its_header_to_a_follower() {
     let (mut node, peer) = (Scripted::ready(4, SLOT), crate::FollowerId(0).connection());
     node.connect(peer);
+    node.say(peer, subscription(Default::default()));
     node.run(ms(2000));
     assert_block_pays(&mut node, |node| node.announce(PROPOSER, &Sample::new(SLOT, 32)));
 }

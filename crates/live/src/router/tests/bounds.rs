@@ -207,7 +207,10 @@ fn a_block_pays_little_for_what_followers_provoke() {
     let finds = share_paid_for_answers(&followers, |node, follower, block| {
         node.say(follower, Message::WatchRoot(block.id().root))
     });
-    let dials = share_paid_for_answers(&followers, |node, follower, _| node.connect(follower));
+    let dials = share_paid_for_answers(&followers, |node, follower, _| {
+        node.connect(follower);
+        node.say(follower, subscription(Default::default()));
+    });
     assert!(finds < 0.05 && dials < 0.05, "{finds} and {dials}");
 }
 
@@ -275,6 +278,7 @@ fn headers_for_a_liars_past_rounds_do_not_clog_the_links_of_subscribers_and_foll
     let mut node = with_rounds_among(16, config(ME));
     let (subscriber, follower) = (node.add_subscriber(), crate::FollowerId(0).connection());
     node.connect(follower);
+    node.say(follower, subscription(crate::wire::relay::Stripes::ALL));
     node.run(ms(100));
     (0..600).for_each(|round| begin(&mut node, HEIGHT + round, PROPOSER));
     let seen = node.during(ms(300), |node| {

@@ -1,4 +1,5 @@
 mod proposer;
+mod pushes;
 mod questions;
 
 use super::*;
@@ -11,6 +12,7 @@ use crate::router::tests::node::{Job, News, Node};
 use crate::serving::MAX_FEEDS;
 use crate::wire::Alias;
 use crate::wire::Hop;
+use crate::wire::relay::Stripes;
 
 /// The alias of [`Sample::piece`].
 const ALIAS: Alias = 7;
@@ -110,8 +112,9 @@ impl Rig {
         }
     }
 
-    fn stripes(&self) -> Vec<(usize, u8, u8)> {
-        pick!(self.heard, (to, Message::Follow(_, it)) => (*to, it.index, it.count))
+    /// Whom it has asked for which stripes.
+    fn stripes(&self) -> Vec<(usize, Stripes)> {
+        pick!(self.heard, (to, Message::Follow(_, it)) => (*to, it.stripes))
     }
 
     fn dials(&self) -> Vec<u32> {
@@ -119,17 +122,22 @@ impl Rig {
     }
 }
 
+/// An upstream, and hand `index` of `count` of the stripes.
+fn hand((to, index, count): (usize, usize, usize)) -> (usize, Stripes) {
+    (to, Stripes::ALL.deal(index, count))
+}
+
 #[test]
 fn a_block_comes_in_stripes() {
     let (mut rig, block) = (Rig::new(), Sample::new(SLOT, 32));
     (0..3).for_each(|from| rig.announce(from, ALIAS, block.header));
-    assert_eq!(rig.stripes(), [(0, 0, 3), (1, 1, 3), (2, 2, 3)]);
+    assert_eq!(rig.stripes(), [(0, 0, 3), (1, 1, 3), (2, 2, 3)].map(hand));
     rig.give_chunks(0, &block, 0..20);
     rig.give_chunks(2, &block, 53..64);
     assert!(pick!(rig.outputs, Job::Live(Output::Rebuild(..)) => ()).is_empty());
     rig.give_chunks(2, &block, 40..42);
     assert_eq!(pick!(rig.outputs, Job::Live(Output::Rebuild(_, _, it)) => it.chunks.len()), [32]);
-    assert_eq!(pick!(rig.heard, (to, Message::Stop(_)) => *to), [0, 1, 2]);
+    assert_eq!(pick!(rig.heard, (to, Message::Stop(_)) => *to), [0, 1], "the third owes nothing");
 
     rig.handle(Input::Rebuilt(block.id(), block.verdict()));
     rig.handle(News::Saved(block.id(), Ok(())));
@@ -140,8 +148,9 @@ fn a_block_comes_in_stripes() {
     let shares = pick!(explained.by_name.peers, it => (it.key.unwrap(), it.chunks));
     assert_eq!(shares, [(key(PeerId(11)).public(), 20), (key(PeerId(13)).public(), 12)]);
     assert_eq!(explained.bound, crate::explain::Bound::Upstreams);
+    rig.heard.clear();
     rig.announce(1, ALIAS, block.header);
-    assert_eq!(rig.stripes().len(), 3, "it asks for a block that it has");
+    assert_eq!(rig.stripes(), [], "it asks for a block that it has");
 }
 
 #[test]
@@ -189,15 +198,16 @@ fn only_so_many_chunks_wait_for_their_proofs() {
     let (mut rig, block) = (Rig::new(), Sample::new(SLOT, 256));
     rig.announce(0, ALIAS, block.header);
     (0..300).for_each(|index| rig.give(0, block.piece(PieceId::Chunk(index), Hop::Relay)));
-    assert_eq!(rig.follower.follower.upstreams[0].ask_of(ALIAS).unwrap().waiting.len(), 256);
+    assert_eq!(rig.follower.follower.upstreams[0].asks.by_alias(ALIAS).unwrap().waiting.len(), 256);
 }
 
 #[test]
 fn the_proposer_gets_no_stripe() {
-    let mut rig = Rig::new();
-    rig.follower.follower.upstreams[1].key = header(SLOT).proposer;
+    let mut rig = Rig::of(config(PeerId(99)), [11, PROPOSER.0, 13]);
+    rig.run(HOUSEKEEPING);
     [1, 0, 2].into_iter().for_each(|from| rig.announce(from, ALIAS, header(SLOT)));
-    assert_eq!(rig.stripes(), [(1, 0, 0), (0, 0, 2), (2, 1, 2)]);
+    let [(0, first), (2, second)] = rig.stripes()[..] else { panic!("{:?}", rig.stripes()) };
+    assert_eq!((first | second, first & second), (Stripes::ALL, Stripes::NONE));
 }
 
 #[test]
@@ -205,7 +215,7 @@ fn an_upstream_that_is_away_gets_no_stripe() {
     let mut rig = Rig::new();
     rig.handle(Input::Disconnected(PeerId(1)));
     [2, 0].into_iter().for_each(|from| rig.announce(from, ALIAS, header(SLOT)));
-    assert_eq!(rig.stripes(), [(2, 1, 2), (0, 0, 2)]);
+    assert_eq!(rig.stripes(), [(2, 1, 2), (0, 0, 2)].map(hand));
 }
 
 #[test]
@@ -247,7 +257,7 @@ fn an_old_block_is_taken_only_if_it_was_asked_for() {
     rig.announce(0, ALIAS, old);
     assert_eq!(rig.stripes().len(), 1);
     rig.announce(0, ALIAS, old);
-    assert_eq!(rig.stripes(), [(0, 0, 3); 2], "the upstream may have dropped the request");
+    assert_eq!(rig.stripes(), [hand((0, 0, 3)); 2], "the upstream may have dropped the request");
 }
 
 #[test]
@@ -445,8 +455,10 @@ fn a_client_does_not_push_out_the_proposers_block_whose_cap_ends_next() {
     assert_eq!(pick!(rig.heard, (_, Message::Stop(id)) => *id), []);
     rig.run(ms(6500));
     rig.announce(0, 30, blocks[29]);
+    // The other upstreams have their time to push it.
+    rig.run(ms(650));
     let asked = pick!(rig.heard, (_, Message::Follow(id, _)) => *id);
-    assert_eq!(asked.last(), Some(&blocks[29].id()), "it waits though its cap has ended");
+    assert!(asked.contains(&blocks[29].id()), "it waits though its cap has ended");
 }
 
 #[test]
@@ -456,8 +468,9 @@ fn a_live_block_that_it_has_dropped_is_asked_for_again() {
     rig.handle(News::Slot(SLOT + 10));
     rig.run(GIVE_UP + ms(3000));
     assert!(rig.heard.contains(&(0, Message::WatchRoot(header(SLOT).id().root))));
+    rig.heard.clear();
     rig.announce(0, ALIAS, header(SLOT));
-    assert_eq!(rig.stripes().len(), 2);
+    assert_eq!(rig.stripes().len(), 1);
 }
 
 #[test]

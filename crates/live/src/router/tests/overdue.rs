@@ -176,9 +176,9 @@ fn chunks_for_a_follower_and_a_validator() -> (u32, u32) {
     node.run(ms(50));
     node.handle(News::Loaded(large.id(), Ok(large.pieces(&set(0..4096)))));
     node.say(follower, Message::WatchRoot(small.id().root));
-    let stripe = crate::wire::Stripe { index: 0, count: 1 };
+    let all = crate::wire::relay::Portion::all();
     let seen = node.during(ms(300), |node| {
-        node.say(follower, Message::Follow(BlockId::of_root(small.id().root), stripe))
+        node.say(follower, Message::Follow(BlockId::of_root(small.id().root), all.clone()))
     });
     let read = pick!(seen.outputs, Job::Load(id, chunks) if *id == small.id() => chunks.clone());
     assert_eq!(read.len(), 1);

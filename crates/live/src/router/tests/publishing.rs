@@ -7,7 +7,8 @@ use std::sync::Arc;
 use super::scripted::*;
 use crate::egress::Reach;
 use crate::fixture::*;
-use crate::wire::{Hop, Message, Packet, PieceId, Stripe};
+use crate::wire::relay::{Portion, Stripes};
+use crate::wire::{Hop, Message, Packet, PieceId};
 use crate::{Dropped, Event, FollowerId, Incident, IndexSet, Input, PeerId};
 
 fn is_request_for_receipts(message: &Message) -> bool {
@@ -38,7 +39,7 @@ fn alone(block: &Sample, prepare: fn(&mut Scripted)) -> Scripted {
 fn and_while_a_follower_draws_it() {
     let (block, follower) = (Sample::new(MY_SLOT, 1024), FollowerId(0).connection());
     let mut node = alone(&block, |node| node.connect(FollowerId(0).connection()));
-    node.say(follower, Message::Follow(block.id(), Stripe { index: 0, count: 1 }));
+    node.say(follower, Message::Follow(block.id(), Portion::all()));
     assert!(node.swarm().is_needed());
     node.say(follower, Message::Stop(block.id()));
     assert!(!node.swarm().is_needed());
@@ -170,7 +171,7 @@ fn draw(node: &mut Scripted, peer: PeerId, block: &Sample, seconds: u32) -> f64 
             node.connect(peer);
             let (proofs, chunks) = (proofs.clone(), chunks.clone());
             let ask = match FollowerId::of(peer) {
-                Some(_) => Message::Follow(block.id(), Stripe { index: 0, count: 1 }),
+                Some(_) => Message::Follow(block.id(), Portion::all()),
                 None => Message::Want { block: block.id(), proofs, chunks },
             };
             node.say(peer, ask);
@@ -580,9 +581,13 @@ fn hop_between_slots(gap_ms: u64, is_signed: bool) -> (usize, u64) {
     for turn in 0..60 {
         let seen = node.during(ms(100), |node| {
             for (offset, &peer) in followers.iter().enumerate() {
-                let id = blocks[(turn + offset) % 4].id();
+                let (id, stripes) =
+                    (blocks[(turn + offset) % 4].id(), Stripes::ALL.deal(0, 1 + offset));
                 node.say(peer, Message::Stop(id));
-                node.say(peer, Message::Follow(id, Stripe { index: 0, count: 1 + offset as u8 }));
+                node.say(
+                    peer,
+                    Message::Follow(id, Box::new(Portion { stripes, ..*Portion::all() })),
+                );
             }
         });
         pieces += followers.iter().map(|&peer| seen.pieces(peer).len()).sum::<usize>();
@@ -605,7 +610,7 @@ fn a_validator_goes_before_followers_that_ask_under_shut_slots() {
         for (id, block) in (0..3).zip(&blocks) {
             let follower = FollowerId(id).connection();
             node.connect(follower);
-            node.say(follower, Message::Follow(block.id(), Stripe { index: 0, count: 1 }));
+            node.say(follower, Message::Follow(block.id(), Portion::all()));
         }
         let (proofs, chunks) = (set(0..layout.groups()), set(0..layout.k()));
         node.say(PeerId(2), Message::Want { block: blocks[3].id(), proofs, chunks });

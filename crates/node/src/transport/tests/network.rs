@@ -198,8 +198,7 @@ impl Network {
         (validators..self.nodes.len()).for_each(|n| self.replace(n, VERSION, Kind::Follower));
         let roster = Roster::new(self.epoch.roster().validators()[..validators].to_vec()).unwrap();
         let epoch = Arc::new(ValidatorSet::new(0, roster, [0; 32]).into_epoch(None));
-        let following = crate::followers::Following { other_followers: 1, ..Default::default() };
-        self.transport(node).seats = following.seats();
+        self.transport(node).places = crate::Places::new(&[], Some(1), false);
         self.transport(node).admit(vec![epoch], Default::default());
     }
 
@@ -208,7 +207,7 @@ impl Network {
         self.shorten_roster(node, 1);
         let followers = vec![key(follower).public()];
         let transport = self.transport(node);
-        transport.seats = crate::followers::Following { followers, ..Default::default() }.seats();
+        transport.places = crate::Places::new(&followers, None, false);
         transport.admit(transport.epochs.clone(), Default::default());
     }
 
@@ -343,6 +342,7 @@ impl Network {
                                 cap.balance -= wire_bytes as i64;
                             }
                         }
+                        Input::Newcomer(..) | Input::ServesStrangers(_) => {}
                         other => panic!("unexpected {other:?}"),
                     }
                 }
