@@ -125,7 +125,7 @@ fn link_confidence(Status { swarm, .. }: &Status) -> IntGaugeVec {
 }
 
 #[rustfmt::skip]
-fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 40] {
+fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 42] {
     let Status { swarm, store, items, .. } = status;
     let provided = swarm.lanes.iter().filter(|lane| lane.provider.is_some()).count();
     let silent = swarm.peers.iter().filter(|peer| peer.silent).count();
@@ -160,6 +160,8 @@ fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 40] {
         ("cpu_limit_bytes_per_second", "What the CPU carries, if that is less than the link does, and otherwise 0", swarm.cpu_limit_mbps.unwrap_or(0.0) * BYTES_PER_MBIT),
         ("advised_block_bytes", "The length of the block that the network can take in a slot now", swarm.advised_block_bytes as f64),
         ("backlog_seconds", "How long over a third of the stake needs for the blocks that are queued for it, or this node for its own", swarm.backlog_s),
+        ("downlink_load", "The share of the downlink that live blocks have lately needed", swarm.downlink_load),
+        ("leaves_out_blocks", "Whether the downlink is so slow that whole blocks are left out, and fetched later", swarm.leaves_out_blocks.into()),
         ("known_blocks", "Blocks of the retained slots", swarm.blocks.len() as f64),
         ("cache_limit_bytes", "The size of the cache of items", items.cache.cache_bytes as f64),
         ("cache_known_bytes", "What known items take of it", items.cache.known_bytes as f64),

@@ -64,6 +64,12 @@ pub struct Status {
     /// How long over a third of the stake needs for the blocks that are queued for it, in seconds.
     #[serde(default)]
     pub backlog_s: f64,
+    /// The share of its own downlink that live blocks have lately needed. Over 1, the link is too slow for the chain.
+    #[serde(default)]
+    pub downlink_load: f64,
+    /// True while it leaves out whole blocks for that reason. It fetches them when it has room, or a client asks.
+    #[serde(default)]
+    pub leaves_out_blocks: bool,
     /// Where it gets each lane.
     pub lanes: Vec<LaneStatus>,
     /// Its links.

@@ -282,6 +282,8 @@ impl Live {
             cpu_limit_mbps: self.peers.capacity.cpu_limit().map(|rate| rate / BYTES_PER_MBIT),
             advised_block_bytes: self.advised_block_bytes(),
             backlog_s: self.advice().backlog.as_secs_f64(),
+            downlink_load: self.transfers.downlink_load(self.cx.now, env!(self)),
+            leaves_out_blocks: self.transfers.is_leaving_out(),
             lanes: (0..epoch.lanes().count()).map(lane_status).collect(),
             peers: links.linked().iter().filter_map(peer_status).collect(),
             blocks: Vec::new(),

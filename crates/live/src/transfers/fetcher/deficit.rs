@@ -191,8 +191,14 @@ impl Deficit {
         let deficit = layout.k().saturating_sub(held.count());
         let takes =
             layout.block_bytes() as f64 / view.overlay.contacts().cost().likely_pace().max(1.0);
-        let quiet = millis(self.tuning.quiet_ms).max((seconds(takes) + self.lag) / QUIET_PART)
-            + view.capacity.downlink_delay();
+        let is_ending = self.are_most_done(view);
+        let span = if is_ending {
+            scaled(seconds(takes) + self.lag, self.tuning.ending_share)
+        } else {
+            seconds(takes) + self.lag
+        };
+        let quiet =
+            millis(self.tuning.quiet_ms).max(span / QUIET_PART) + view.capacity.downlink_delay();
         let is_long = seconds(takes) + self.lag >= millis(self.tuning.rate_span_ms)
             && self
                 .flowing_since
@@ -208,7 +214,9 @@ impl Deficit {
         }
         self.ask_at = now + quiet / 2;
         let providers = self.providers(monitor, view);
-        let hedge = if is_long || view.overlay.contacts().is_behind() {
+        // A full downlink buys no second copy.
+        let is_exact = is_long || !self.lag.is_zero();
+        let hedge = if is_exact || view.overlay.contacts().is_behind() {
             0
         } else {
             lacking / providers.len().max(1) as u32 + SPARE_CHUNKS
@@ -220,7 +228,7 @@ impl Deficit {
             let all = monitor.epoch().lanes().chunks(lane, layout).len();
             let room = all.saturating_sub(owed.max(account.received));
             let count = unasked.max(hedge).min(room);
-            if count > 0 && (!is_long || expected[lane] >= left) {
+            if count > 0 && (!is_exact || expected[lane] >= left) {
                 debug!(block = ?monitor.block, lane, ?peer, count, "a deficit is asked for");
                 cx.count(Incident::AskedForMore);
                 cx.send(peer, Message::Extra(monitor.block, count as i16));
@@ -231,10 +239,9 @@ impl Deficit {
                 unasked = unasked.saturating_sub(count);
             }
         }
-        if is_long {
+        if is_exact {
             self.call_off(cx, lacking.saturating_sub(unasked), &expected, monitor, view);
         } else if let Some(proposer) = monitor.proposer()
-            && self.lag.is_zero()
             && !std::mem::replace(&mut self.has_told_proposer, true)
         {
             cx.send(proposer, Message::More(monitor.block));
@@ -251,9 +258,12 @@ impl Deficit {
         let left = |lane| self.owed(lane, view.share(lane)).1;
         let lanes = (0..self.lanes.len()).filter(|&it| !self.lanes[it].is_written_off);
         let provided = lanes.filter_map(|lane| Some((left(lane), lane, monitor.provider(lane)?)));
+        // Each provider may have rounded its share down, and a long block can afford not to wait for that.
+        let spare =
+            SPARE_CHUNKS + (SPARE_CHUNKS * self.lanes.len() as u32).min(held.layout().k() / 100);
         let coming: u32 = provided.clone().map(|(left, ..)| left).sum();
         if let Some((left, lane, peer)) = provided.max()
-            && let count = coming.saturating_sub(deficit + SPARE_CHUNKS).min(left)
+            && let count = coming.saturating_sub(deficit + spare).min(left)
             && count > 2 * SPARE_CHUNKS
         {
             cx.send(peer, Message::Extra(monitor.block, -(count as i16)));
@@ -292,8 +302,10 @@ impl Deficit {
         let half_at = *self.half_at.get_or_insert(now);
         let span = now - self.flowing_since.unwrap_or(now);
         let gained: u32 = self.lanes.iter().map(|it| it.received - it.earlier).sum();
-        let ahead = f64::from(deficit) / f64::from(gained.max(1)) + quiet.div_duration_f64(span);
-        let is_ending = self.lag.is_zero() && self.are_most_done(view);
+        let is_ending = self.are_most_done(view);
+        // The last lanes must not set the pace by which they are judged.
+        let rest = if is_ending { 0.0 } else { f64::from(deficit) / f64::from(gained.max(1)) };
+        let ahead = rest + quiet.div_duration_f64(span);
         let lanes = (0..self.lanes.len()).map(|lane| {
             let (_, left) = self.owed(lane, view.share(lane));
             let account = &mut self.lanes[lane];
@@ -315,7 +327,7 @@ impl Deficit {
     }
 
     /// True if most lanes have brought nearly all that they owe. The downlink then has room, and they have chunks to spare.
-    fn are_most_done(&self, view: &View) -> bool {
+    pub fn are_most_done(&self, view: &View) -> bool {
         let owed = (0..self.lanes.len()).map(|lane| self.owed(lane, view.share(lane)));
         2 * owed.filter(|&(owed, left)| left <= owed / DONE_PART).count() > self.lanes.len()
     }

@@ -121,8 +121,6 @@ pub(super) struct LaneMonitor {
     history: VecDeque<Progress>,
     racing: Racing,
     earnings: Earnings,
-    /// True once what came unasked has proved too little. The lanes then owe all their chunks, and not only k.
-    pub is_short: bool,
 }
 
 /// The troubled lanes that may have challengers.
@@ -234,7 +232,6 @@ impl LaneMonitor {
             history: VecDeque::new(),
             racing: Racing::All,
             earnings: Earnings::of(contacts),
-            is_short: false,
         }
     }
 
@@ -374,7 +371,7 @@ impl LaneMonitor {
         // Checked chunks cannot be faked, so even one lane that flows shows that the block does.
         let shown = scaled[scaled.len() * 2 / 3].max(scaled[scaled.len() - 1] / 2.0);
         let rate = self.tuning.least_pace * view.pace / held.layout().chunk_bytes() as f64;
-        let most = if self.is_short { held.layout().n() } else { held.layout().k() };
+        let most = held.layout().k();
         let paced = self.history.back().map_or(-rate * self.grace.as_secs_f64(), |last| {
             (last.paced + rate * (now - last.at).as_secs_f64()).min(most.into())
         });

@@ -12,6 +12,7 @@
 
 mod bypass;
 mod deficit;
+mod holes;
 mod lanes;
 mod requests;
 mod rescue;
@@ -26,6 +27,7 @@ use tracing::debug;
 
 use self::bypass::Bypass;
 use self::deficit::Deficit;
+use self::holes::Holes;
 use self::lanes::LaneMonitor;
 pub(crate) use self::lanes::Tuning;
 use self::rescue::Rescue;
@@ -88,6 +90,8 @@ pub(super) struct Fetcher {
     lanes: Option<LaneMonitor>,
     /// Present if they send only a quota.
     quota: Option<Deficit>,
+    /// Present if lanes are so few that this node's own cannot be done without.
+    holes: Option<Holes>,
     /// When the next check for a stall is due, and the count of chunks at the last.
     check_at: Time,
     checked_count: u32,
@@ -119,6 +123,7 @@ impl Fetcher {
             goal,
             lanes: None,
             quota: None,
+            holes: None,
             check_at: cx.now + millis(tuning.first_stall_ms),
             checked_count: 0,
             requests: BTreeMap::new(),
@@ -136,7 +141,13 @@ impl Fetcher {
     pub fn live(cx: &mut Cx, label: impl Into<Label>, overlay: &Overlay, tuning: Tuning) -> Self {
         let label = label.into();
         let lanes = Some(LaneMonitor::new(cx.now, label.clone(), overlay, tuning));
-        Self { lanes, others_heard_at: cx.now, ..Self::by_name(cx, label, Goal::Block, tuning) }
+        let holes = (overlay.contacts().lane_count() <= FEW_LANES).then(Holes::default);
+        Self {
+            lanes,
+            holes,
+            others_heard_at: cx.now,
+            ..Self::by_name(cx, label, Goal::Block, tuning)
+        }
     }
 
     fn id(&self) -> BlockId {
@@ -199,11 +210,6 @@ impl Fetcher {
         });
     }
 
-    /// The lanes have run dry short of the goal, so one that stays dry lags.
-    pub fn on_short(&mut self) {
-        self.lanes.iter_mut().for_each(|lanes| lanes.is_short = true);
-    }
-
     pub fn has_quota(&self) -> bool {
         self.quota.is_some()
     }
@@ -230,7 +236,8 @@ impl Fetcher {
         let Some((deficit, lanes)) = self.quota.as_mut().zip(self.lanes.as_mut()) else { return };
         let view = view_for(lanes, env);
         deficit.set_lag(lag);
-        match is_queued {
+        // Lanes that are done show that the queue has reached this block.
+        match is_queued && !deficit.are_most_done(&view) {
             true => deficit.on_queued(cx.now),
             false => deficit.tick(cx, lanes, held, &view),
         }
@@ -308,6 +315,7 @@ impl Fetcher {
     pub fn on_chunk(&mut self, now: Time, peer: PeerId, lane: Option<usize>) {
         if let Some((lanes, lane)) = self.lanes.as_mut().zip(lane) {
             lanes.on_chunk(peer, lane);
+            self.holes.iter_mut().for_each(|holes| holes.on_chunk(peer));
             self.quota.iter_mut().for_each(|deficit| deficit.on_chunk(now, lane));
         } else if let Some(request) = self.requests.get_mut(&peer) {
             request.heard_at = now;
@@ -409,7 +417,12 @@ impl Fetcher {
         self.tend_sparing(cx, held, env);
         self.tend_bypass(cx, held, window, env);
         if let Some(lanes) = &mut self.lanes {
-            return lanes.tick(cx, held, &view_for(lanes, env));
+            let view = view_for(lanes, env);
+            // Beside a recipe the lane begins with its parity, and little of it is needed.
+            if let Some(holes) = self.holes.as_mut().filter(|_| view.pace > 0.0) {
+                holes.tick(cx, lanes, held, &view);
+            }
+            return lanes.tick(cx, held, &view);
         }
         let is_asking = !self.requests.is_empty();
         self.rescue.iter_mut().for_each(|it| it.review(cx.now, held, window, is_asking));
