@@ -30,7 +30,9 @@ Twelve real validators on emulated links between the world's regions, with slots
 | 1 | 30 kB | 66.2 kB | 66.2 kB | 1 |
 | 1 | 60 kB | 116.7 kB | 116.7 kB | 1 |
 
-Dropping the proofs gives nearly all of it: without shared pages, 2 kB and its share of a certificate would take 8.9 kB, or 0.30. Pages are shared only by saves that wait for the same sync, so a busier node or a slower disk gains more. The aim of 0.2 needs three saves in each sync, and is not reached here.
+Dropping the proofs gives nearly all of it: without shared pages, 2 kB and its share of a certificate would take 8.9 kB, or 0.30. Pages are shared only by saves that wait for the same sync, so a busier node or a slower disk gains more. The aim of 0.2 needs three saves in each sync.
+
+With slots of 100 ms, on four cores of an overloaded host, three runs gave 4.6, 5.1 and 6.3 kB, or 0.16 to 0.21. That is the host's doing as much as the format's. A fourth fell behind, and 18 of its 360 blocks were not delivered; three runs of earlier builds all kept up. With slots of 50 ms, beside other tests, neither build kept up.
 
 ## What it costs
 
