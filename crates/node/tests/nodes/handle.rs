@@ -1,6 +1,7 @@
 //! What a chain sees of real nodes on loopback.
 
 mod epochs;
+mod feed;
 mod items;
 
 use std::sync::Arc;
