@@ -125,7 +125,7 @@ fn link_confidence(Status { swarm, .. }: &Status) -> IntGaugeVec {
 }
 
 #[rustfmt::skip]
-fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 42] {
+fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 45] {
     let Status { swarm, store, items, .. } = status;
     let provided = swarm.lanes.iter().filter(|lane| lane.provider.is_some()).count();
     let silent = swarm.peers.iter().filter(|peer| peer.silent).count();
