@@ -290,8 +290,8 @@ impl Builder {
     }
 
     /// How long the network thread sleeps between batches while traffic flows. Longer ticks save
-    /// CPU and cost time. The default is 2 ms. While only long blocks move, it sleeps up to three times
-    /// as long, and 6 ms at most.
+    /// CPU and cost time. The default is 2 ms. While only long blocks move, or while the thread is short
+    /// of CPU, it sleeps up to three times as long.
     pub fn tick(mut self, tick: Duration) -> Self {
         self.tick = tick;
         self

@@ -1,0 +1,70 @@
+# Few and cheap turns
+
+**The problem.** At 9ef0a9f2 a node took 2.5 to 3.4 times the CPU of [a bare one](../bench/cpu/README.md) that does all the work on the bytes, and 7 times at 100 kB.
+The goal was 0.6 of that in `full-links`, 0.65 in `tidewater` and 0.5 in `small-blocks`. The plan was to make a proof and its chunks one unit from socket to socket, and to wake less often.
+**The goals are not met, and the plan's main step gains nothing.** [Performance](../docs/performance.md#cpu) has the ratios.
+
+Unless a row says otherwise, figures are single runs of development builds, on six cores of a busy nested virtual machine (EPYC).
+Like runs differ by a tenth there. Runs that overlap in time agree better than runs that alternate, so most comparisons are of those.
+
+## Where the time goes
+
+In `full-links` among 16, the network thread has 70% of a node's CPU. These are shares of the node's total.
+
+| | % |
+|---|--:|
+| the kernel's UDP; sleeping and waking | 8.6; 4.9 |
+| cipher, hash, copies and signatures | 9 |
+| the allocator | 7 |
+| QUIC, for lone packets | 2.8 |
+| the emulated link, with its copies and allocations | 6 |
+| everything else on that thread, in which no function has 0.5% | 32 |
+| coding, of which the pool's spinning is a quarter; saving; HTTP | 16; 8; 6 |
+
+A fit to four runs prices a wake-up at 100 µs, a burst that is sent and received at 30 µs, and a datagram at 5 µs each way. In that run those are 4, 5 and 8.5 of the thread's 19 ms a block.
+Four nodes on loopback pay 1 µs for a datagram in the same code. **So the cost is cold caches, spread over all the code that a turn touches.** No part that we could batch has more than a twentieth.
+
+## What each change gains
+
+| change | scenario | gain |
+|---|---|---|
+| blocks that need one thread are rebuilt off the pool, and up to 128 kB on the network thread | `small-blocks`, 16 | the coding threads 1.6 to 0.1 ms a block, though the rebuild itself has only moved. Their 86 switches a block were the pool's threads spinning |
+| the same | `full-links`, 8 to 12 | 55 switches a block to 10; coding 3.4 to 3.0 ms |
+| the emulated link wakes a node only when a datagram is due, and keeps bursts in pooled pages | `small-blocks`, 16 | 122 wake-ups to 89, and the network thread 20.7 to 18.2 ms. **This is the lab's gain, and not the product's** |
+| huge pages for the first 4 MB of the network thread's heap | `small-blocks`, 16 | 17.8 to 16.8 ms, and 21.2 to 17.8 in another pair, both with the whole heap advised. `full-links`: 2% |
+| a turn ends at once if nothing has come and nothing is due | `small-blocks`, 16 | 19.7 against 20.4 ms: within the noise |
+| helpers run on emulated links, as in production | `sixteen` among 6, 40 MB/s | the network thread 8.0 to 7.2 ms a block, for 2.3 ms on the helpers |
+| that, and the tick that grows when CPU is short | `sixteen` among 16 on six cores, 20 MB/s | 912 pairs undelivered to 5, and the median 4.7 to 1.2 s. Not measured apart |
+| helpers stay while the thread runs over 45% of the time, and a turn wakes one | | not measured by itself: six cores cannot load a thread that much |
+
+All together, `small-blocks` took 0.84 to 0.89 of its CPU on emulated links, and 0.91 on the kernel's. `full-links` took 0.96.
+
+## What did not help
+
+| tried | result |
+|---|---|
+| runs at every rate, which begin with their proof: `bench/experiments/cpu/runs-at-every-rate.patch` | `full-links` made 154 sends against 153 among 16, and 252 against 249 among 32, at the same CPU. Simulated, p99 moved by 3 ± 8 ms, and by −2 ± 21 ms in `brief-storm`. The transport already joins what one turn picks for a peer |
+| a relay that waits for the whole group | not built. Of those 250 sends, about 70 are control and 82 are proofs. The 82 groups' chunks take the other 100, so waiting could save 20 at most |
+| a tick of 1/48 of the far round trip, about 4 ms | 89 wake-ups to 77 in `small-blocks`, 2% of the CPU, and 5 to 13 ms more. Sparse traffic has few wake-ups to merge |
+| sealing batches of three packets, not eight | three tests of black holes failed, since more data is at risk before one is found |
+| a proof as its burst's short last datagram | not built. A read that falls between them would show a gap, and cause an acknowledgement 8 ms later |
+| mimalloc, preloaded, with and without huge pages | 0 to 4% |
+| the program's code on huge pages | 2% |
+| huge pages for all of the thread's heap | `tidewater` spent 7% of its CPU clearing them, on the network thread, during the first block |
+
+## What is left
+
+- **Fewer packets.** On idle links a node downloads 1.7 to 2 times a block, and a block of 100 kB takes 60 proofs. CPU follows those.
+- **Idling** is a quarter of `tidewater` and `small-blocks`: 16 probes and answers a second, each with its wake-up.
+- **The protocol's tick** of 25 ms is 6% of `small-blocks`, and runs for most of each slot.
+- **A longer tick under steady load** would save about a quarter of the network thread in `full-links`, for 10 ms. `--tick-us 6000` does that. It is not the default, since time comes first.
+- On loopback, blocks of 100 kB are bound by the benchmark's Python client, which uses 0.77 of its one core. Blocks of 1 MB are bound by downlink estimates of 650 to 1,000 Mbps.
+
+## Two faults of the transport
+
+**A slewed clock ended the bypass.** A sealed datagram carries its second, so that a very late one is refused. The receiver estimated the sender's clock, and followed 0.1% of drift. Chrony slews by 8%.
+Following faster would let whoever delays packets move the estimate. So the datagram now carries the *receiver's* second, which each confirmation tells. A delayed confirmation can only make datagrams seem older.
+A first version began a new trial after a minute without bursts, which sent the next burst through QUIC. Telling the clock every 36 s, beside some packet, loses nothing.
+
+**The kernel counts a merged burst as one drop,** so the alert on drops stayed silent. We first multiplied by the mean length of the bursts just read, and got 0.34 of the true loss. Weighting by length gave 0.47 and 0.91.
+A nearly full buffer takes short bursts and drops every long one: 181 drops were 7,681 datagrams. The longest burst of late gave 792 for 777. A kernel that drops short bursts too is overcounted.
