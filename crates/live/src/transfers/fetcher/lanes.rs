@@ -195,6 +195,8 @@ struct Challenger {
 enum Showing {
     /// It was slow or needless, or has stopped answering.
     Blameless,
+    /// It stopped in the middle of the block, and still answered. An honest member may have been busy.
+    Stopped,
     /// It brought next to nothing, which may have been the fault of the lane's entries.
     Poor,
     /// It answered, and sent nothing that it claimed or that another had. It is not asked again.
@@ -405,11 +407,14 @@ impl LaneMonitor {
     }
 
     /// Whether a source that was delivering has sent no packet at all since `heard_at`, while the other lanes have gone on.
-    /// It has done well until then, so an average would show its death only much later.
+    /// It has done well until then, so an average would show its death only much later. On a full downlink
+    /// a second source would gain nothing, and honest ones pause while they serve other blocks.
     fn has_stopped(&self, now: Time, at: usize, heard_at: Time, view: &View) -> bool {
         let gained =
             self.progress_at(now.before(self.grace)).shown - self.progress_at(heard_at).shown;
-        self.lanes[at].is_delivering && gained * view.share(at) > self.tuning.missed_chunks
+        !view.is_downlink_full
+            && self.lanes[at].is_delivering
+            && gained * view.share(at) > self.tuning.missed_chunks
     }
 
     fn diagnose(
@@ -479,6 +484,8 @@ impl LaneMonitor {
                 let was_replaced = source.is_some_and(|source| source != peer);
                 if showing == Showing::Silent || (showing == Showing::Poor && was_replaced) {
                     cx.raise(Signal::Service(peer, Service::Withheld));
+                } else if showing == Showing::Stopped && was_replaced {
+                    cx.raise(Signal::Service(peer, Service::Late));
                 }
             }
         }

@@ -165,7 +165,7 @@ impl LaneMonitor {
             let showing = match lane.trouble.filter(|_| view.peers.links.answers(old)) {
                 Some(Trouble::Withheld) if lane.is_delivering => Showing::Poor,
                 Some(Trouble::Withheld) => Showing::Silent,
-                _ if lane.has_stopped && view.peers.links.answers(old) => Showing::Poor,
+                _ if lane.has_stopped && view.peers.links.answers(old) => Showing::Stopped,
                 _ => Showing::Blameless,
             };
             lane.dismiss(cx, self.block, old, showing);

@@ -535,10 +535,10 @@ fn a_source_that_stops_has_one_challenger_at_once_which_need_not_claim_anything(
 }
 
 #[test]
-fn a_source_that_stops_and_still_answers_is_blamed_once_another_has_delivered() {
+fn a_source_that_stops_and_still_answers_is_marked_once_another_has_delivered() {
     let (mut rig, _) = with_stopped_source();
     rig.sender = Some(rig.monitor.lanes[rig.lane].challengers[0].peer);
     rig.is_source_heard = true;
     rig.run(2, 2 * FULL);
-    assert_eq!(rig.monitor.lanes[rig.lane].left, [(rig.source, Showing::Poor)]);
+    assert_eq!(rig.monitor.lanes[rig.lane].left, [(rig.source, Showing::Stopped)]);
 }
