@@ -23,6 +23,9 @@ async fn outrun(cluster: &Cluster, nodes: &[Node]) -> AnyCertificate {
     advance(nodes, 10).await;
     ready(nodes).await;
     let certificate = certified(&nodes[1], 10).await;
+    // Three receipts make the certificate, and a node owes the block only once it has it.
+    let root = certificate.header().id().root;
+    eventually(async || nodes[0].custody(root).is_ok_and(|it| !it.is_empty())).await;
     for slot in 11..=150 {
         advance(nodes, slot).await;
     }
