@@ -18,6 +18,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 ## Coding and the three hops
 
 - [Two hops or three](two-hops-or-three.md), and how many lanes.
+- [Uplinks that are earned](earned-uplinks.md), and sources that stop.
 - [Chunks and proofs](chunks-and-proofs.md), and [chunk size and bursts](chunk-size-and-bursts.md).
 - [The coding engine and the hash](coding-engine-and-hash.md), and [coding in bands](coding-in-bands.md).
 - [Recipes](recipes.md): not sending what a validator already has. [Blobs](blobs.md): how they travel.
