@@ -16,7 +16,7 @@ All figures are simulated seconds. A *window* is the worst p99 of a run's thirds
 | The next member is also asked for the lane at once, without a claim | the same | the row above | 1.33, 1.34, 1.35, 1.39 |
 
 On the fresh seeds 41 to 43, the windows of `a-few-fat-uplinks` were 1.00, 0.97 and 0.93 (limit 1.1). Those of `most-behind-nat` were 1.34, 1.26 and **1.44** (limit 1.35).
-In short runs of eight more seeds, one pair of `a-few-fat-uplinks` took 1.42.
+In short runs of eight more seeds, one pair of `a-few-fat-uplinks` took 1.42. With the new scheduler, seeds 511 to 514 gave 0.95, 0.98, 0.85 and **1.19**; and 1.34, **1.39**, 1.35 and **1.46**.
 
 **Earning alone cannot meet the first target,** since the first block counts and nobody has delivered by then. It took 1.4 to 1.8 s under the old cap.
 The cap has to be high enough to fill the downlinks from the start. Where links are symmetric it is the same as before, so boasters gain nothing there:
