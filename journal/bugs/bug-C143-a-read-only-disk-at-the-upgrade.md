@@ -8,4 +8,4 @@
 
 **Fix.** The store says that the grants have failed when it may not write. See [one record for a key](../one-record-for-a-key.md#disks-that-fail).
 
-**Test.** `tests/bugs/run C143`.
+**Test.** `tests/run --bug C143`.

@@ -8,4 +8,4 @@
 
 **Fix.** A write that has hung for 1 s counts as failed, for the heir of a key's holder. See [one record for a key](../one-record-for-a-key.md#disks-that-fail).
 
-**Test.** `tests/bugs/run C144`.
+**Test.** `tests/run --bug C144`.

@@ -8,6 +8,6 @@
 
 **Fix.** They are not partitioned if every link says that it has a quorum.
 
-**Tests.** `tests/bugs/knowledge/behind_nat_no_header_is_given_while_30_percent_are_offline.py`.
+**Tests.** `tests/run --bug C73`.
 
 **Cost.** If all of such a node's remaining links lie, it can call a header missing.

@@ -16,8 +16,10 @@ class Clock:
         self.node.note("skew", seconds=seconds)
         self.node.knobs.turn(skew_ms=int(seconds * 1000))
 
-    def virtualize(self):
-        """Lets `machine_paused` stop all clocks. Call it before the node starts."""
+    def virtualize(self, suspends=False):
+        """Lets `machine_paused` stop all clocks, or with `suspends` only the monotonic one. Call it
+        before the node starts."""
+        self.node.environment |= {"SUSPENDS": "1"} if suspends else {}
         self.libraries = [builds.library("guest")]
 
     @contextlib.contextmanager

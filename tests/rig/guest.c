@@ -1,6 +1,6 @@
 // Preloaded into a node, this hides `lost_ns` from all of its clocks, as a hypervisor does that has
 // paused a guest. The node reads one clock straight from the vDSO, so the vDSO's entry is redirected.
-// That needs x86-64.
+// That needs x86-64. With $SUSPENDS only the monotonic clock loses it, as on a suspended host.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <linux/futex.h>
@@ -12,6 +12,7 @@
 #include "knobs.h"
 
 static long (*real)(long, ...);
+static int suspends;
 
 static struct timespec plus(struct timespec time, int64_t by) {
     int64_t ns = time.tv_sec * 1000000000 + time.tv_nsec + by;
@@ -24,12 +25,14 @@ static int read_clock(clockid_t id, struct timespec *time) {
         lost = knobs->lost_ns;
         real(SYS_clock_gettime, id, time);
     } while (lost != knobs->lost_ns);
-    if (id == CLOCK_MONOTONIC || id == CLOCK_BOOTTIME || id == CLOCK_REALTIME) *time = plus(*time, -lost);
+    if (id == CLOCK_MONOTONIC || (!suspends && (id == CLOCK_BOOTTIME || id == CLOCK_REALTIME)))
+        *time = plus(*time, -lost);
     return 0;
 }
 
 __attribute__((constructor)) static void begin(void) {
     real = dlsym(RTLD_NEXT, "syscall");
+    suspends = getenv("SUSPENDS") != NULL;
     map_knobs();
     void *entry = dlsym(dlopen("linux-vdso.so.1", RTLD_NOW | RTLD_NOLOAD), "__vdso_clock_gettime");
     void *target = read_clock;
