@@ -156,7 +156,8 @@ impl Transfers {
             self.is_flowing(now).then(|| last_rate.min(tuning.live_margin * on_wire(|it| it.rate)));
         let link = tuning.fill * self.tried_downlink(now, env);
         let least = self.least_rate(now, env);
-        self.budget.refill(now, Rates { link, live, least }, capacity.received_bytes());
+        let rates = Rates { link, live, least, has_queue: !is_clear(capacity) };
+        self.budget.refill(now, rates, capacity.received_bytes());
         let spare = 1.0 - tuning.headroom * rate / downlink;
         let is_long = need > downlink * millis(self.tuning.fetcher.window_ms).as_secs_f64();
         match is_long {
@@ -204,7 +205,7 @@ impl Transfers {
         let is_awaited = |t: &&Transfer| !t.is_live() && is_asking(t) && is_requested(t.id().root);
         let are_passed = self.memory.iter().filter(is_awaited).any(|t| !last.contains(&t.alias()));
         let passed = if are_passed { &last[..] } else { &[] };
-        let is_rationed = !self.may_have_decoys(now, env);
+        let is_rationed = self.budget.is_full() || !self.may_have_decoys(now, env);
         // Old blocks that have had their least rate in advance call off their requests for a live one that needs the link.
         let calls_off = self.budget.calls_off(is_paused && is_rationed);
         for transfer in self.memory.iter_mut() {

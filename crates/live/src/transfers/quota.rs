@@ -34,8 +34,8 @@ tunable! {
     averaging_ms = 1000.0, at least 1.0;
     /// A lane that brings nothing for this long is written off, and other providers are asked for the deficit.
     quiet_ms = 80.0;
-    /// Once most lanes are done, a block counts for this share of its time in what the others may be quiet for.
-    ending_share = 0.3;
+    /// Once most lanes are done, the others may be quiet for no longer than this, however long the block is.
+    ending_quiet_ms = 160.0;
     /// A lane that flows slowly is raced, or has its quota cut, only once the block has flowed for this long. Lanes come
     /// in bursts and over paths of different lengths, so their rates say nothing sooner.
     rate_span_ms = 400.0, at least 1.0;

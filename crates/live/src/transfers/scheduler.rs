@@ -35,8 +35,11 @@ tunable! {
     least_wait_ms = 1100.0;
     /// A block that takes the slowest links this long is *long*: a round trip adds little to its time.
     long_block_ms = 700.0;
-    /// Each [rank](Rank) of receivers, and each level of a feed, is due this long after the one before.
-    hop_ms = 400.0;
+    /// Each [rank](Rank) of receivers, and each level of a feed, is due this long after the one before. With much less, a
+    /// block that takes a second holds up the copies of the next, and the links idle in between.
+    hop_ms = 1200.0;
+    /// That time while the network is overloaded. Links then never idle, and the oldest block must not wait for later ones.
+    overloaded_hop_ms = 400.0;
     /// An equivocator's blocks, unused items and stale blocks are postponed by this long. Nobody should wait for them.
     postponed_ms = 15000.0;
     /// A peer that has used up its grant sleeps for this much longer, so that it resumes in a burst.
@@ -129,7 +132,11 @@ pub(super) struct Order<'a> {
 impl Transfers {
     pub(super) fn order<'a>(&self, now: Time, env: &Env<'a>) -> Order<'a> {
         let (members, counts_debts) = (&env.peers.members, self.shares.counts_debts(now));
-        Order { now, members, counts_debts, tuning: self.tuning.scheduler }
+        let mut tuning = self.tuning.scheduler;
+        if env.overlays.is_overloaded(now) {
+            tuning.hop_ms = tuning.overloaded_hop_ms;
+        }
+        Order { now, members, counts_debts, tuning }
     }
 }
 

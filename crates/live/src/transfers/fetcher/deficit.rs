@@ -191,14 +191,14 @@ impl Deficit {
         let deficit = layout.k().saturating_sub(held.count());
         let takes =
             layout.block_bytes() as f64 / view.overlay.contacts().cost().likely_pace().max(1.0);
-        let is_ending = self.are_most_done(view);
-        let span = if is_ending {
-            scaled(seconds(takes) + self.lag, self.tuning.ending_share)
+        let most = if self.are_most_done(view) {
+            millis(self.tuning.ending_quiet_ms)
         } else {
-            seconds(takes) + self.lag
+            Duration::MAX
         };
-        let quiet =
-            millis(self.tuning.quiet_ms).max(span / QUIET_PART) + view.capacity.downlink_delay();
+        let quiet = millis(self.tuning.quiet_ms)
+            .max(((seconds(takes) + self.lag) / QUIET_PART).min(most))
+            + view.capacity.downlink_delay();
         let is_long = seconds(takes) + self.lag >= millis(self.tuning.rate_span_ms)
             && self
                 .flowing_since
@@ -214,9 +214,7 @@ impl Deficit {
         }
         self.ask_at = now + quiet / 2;
         let providers = self.providers(monitor, view);
-        // A full downlink buys no second copy.
-        let is_exact = is_long || !self.lag.is_zero();
-        let hedge = if is_exact || view.overlay.contacts().is_behind() {
+        let hedge = if is_long || view.overlay.contacts().is_behind() {
             0
         } else {
             lacking / providers.len().max(1) as u32 + SPARE_CHUNKS
@@ -228,7 +226,9 @@ impl Deficit {
             let all = monitor.epoch().lanes().chunks(lane, layout).len();
             let room = all.saturating_sub(owed.max(account.received));
             let count = unasked.max(hedge).min(room);
-            if count > 0 && (!is_exact || expected[lane] >= left) {
+            // A provider that has rounded its share down never sends the last chunks that it seems to owe.
+            let is_done = left <= SPARE_CHUNKS.max(owed / DONE_PART);
+            if count > 0 && (!is_long || is_done || expected[lane] >= left) {
                 debug!(block = ?monitor.block, lane, ?peer, count, "a deficit is asked for");
                 cx.count(Incident::AskedForMore);
                 cx.send(peer, Message::Extra(monitor.block, count as i16));
@@ -239,9 +239,10 @@ impl Deficit {
                 unasked = unasked.saturating_sub(count);
             }
         }
-        if is_exact {
+        if is_long {
             self.call_off(cx, lacking.saturating_sub(unasked), &expected, monitor, view);
         } else if let Some(proposer) = monitor.proposer()
+            && self.lag.is_zero()
             && !std::mem::replace(&mut self.has_told_proposer, true)
         {
             cx.send(proposer, Message::More(monitor.block));
@@ -302,7 +303,7 @@ impl Deficit {
         let half_at = *self.half_at.get_or_insert(now);
         let span = now - self.flowing_since.unwrap_or(now);
         let gained: u32 = self.lanes.iter().map(|it| it.received - it.earlier).sum();
-        let is_ending = self.are_most_done(view);
+        let is_ending = (is_long || self.lag.is_zero()) && self.are_most_done(view);
         // The last lanes must not set the pace by which they are judged.
         let rest = if is_ending { 0.0 } else { f64::from(deficit) / f64::from(gained.max(1)) };
         let ahead = rest + quiet.div_duration_f64(span);

@@ -12,7 +12,6 @@
 
 mod bypass;
 mod deficit;
-mod holes;
 mod lanes;
 mod requests;
 mod rescue;
@@ -27,7 +26,6 @@ use tracing::debug;
 
 use self::bypass::Bypass;
 use self::deficit::Deficit;
-use self::holes::Holes;
 use self::lanes::LaneMonitor;
 pub(crate) use self::lanes::Tuning;
 use self::rescue::Rescue;
@@ -90,8 +88,6 @@ pub(super) struct Fetcher {
     lanes: Option<LaneMonitor>,
     /// Present if they send only a quota.
     quota: Option<Deficit>,
-    /// Present if lanes are so few that this node's own cannot be done without.
-    holes: Option<Holes>,
     /// When the next check for a stall is due, and the count of chunks at the last.
     check_at: Time,
     checked_count: u32,
@@ -123,7 +119,6 @@ impl Fetcher {
             goal,
             lanes: None,
             quota: None,
-            holes: None,
             check_at: cx.now + millis(tuning.first_stall_ms),
             checked_count: 0,
             requests: BTreeMap::new(),
@@ -141,13 +136,7 @@ impl Fetcher {
     pub fn live(cx: &mut Cx, label: impl Into<Label>, overlay: &Overlay, tuning: Tuning) -> Self {
         let label = label.into();
         let lanes = Some(LaneMonitor::new(cx.now, label.clone(), overlay, tuning));
-        let holes = (overlay.contacts().lane_count() <= FEW_LANES).then(Holes::default);
-        Self {
-            lanes,
-            holes,
-            others_heard_at: cx.now,
-            ..Self::by_name(cx, label, Goal::Block, tuning)
-        }
+        Self { lanes, others_heard_at: cx.now, ..Self::by_name(cx, label, Goal::Block, tuning) }
     }
 
     fn id(&self) -> BlockId {
@@ -315,7 +304,6 @@ impl Fetcher {
     pub fn on_chunk(&mut self, now: Time, peer: PeerId, lane: Option<usize>) {
         if let Some((lanes, lane)) = self.lanes.as_mut().zip(lane) {
             lanes.on_chunk(peer, lane);
-            self.holes.iter_mut().for_each(|holes| holes.on_chunk(peer));
             self.quota.iter_mut().for_each(|deficit| deficit.on_chunk(now, lane));
         } else if let Some(request) = self.requests.get_mut(&peer) {
             request.heard_at = now;
@@ -417,12 +405,7 @@ impl Fetcher {
         self.tend_sparing(cx, held, env);
         self.tend_bypass(cx, held, window, env);
         if let Some(lanes) = &mut self.lanes {
-            let view = view_for(lanes, env);
-            // Beside a recipe the lane begins with its parity, and little of it is needed.
-            if let Some(holes) = self.holes.as_mut().filter(|_| view.pace > 0.0) {
-                holes.tick(cx, lanes, held, &view);
-            }
-            return lanes.tick(cx, held, &view);
+            return lanes.tick(cx, held, &view_for(lanes, env));
         }
         let is_asking = !self.requests.is_empty();
         self.rescue.iter_mut().for_each(|it| it.review(cx.now, held, window, is_asking));

@@ -12,8 +12,6 @@ use crate::{Purpose, Time};
 
 /// If no entry is ready, the seeder looks again after this long, which is under half of its queue.
 const RETRY: Duration = Duration::from_millis(5);
-/// Pacing keeps the queue in front of the uplink far shorter than this, unless the link is slower than it is believed to be.
-const SLOWED_DELAY: Duration = Duration::from_millis(100);
 
 impl Seeder {
     /// When there may next be a piece to send.
@@ -40,10 +38,7 @@ impl Seeder {
         if self.is_at_limit() {
             return None;
         }
-        // An uplink that has just slowed would lose all the seeds that its last rate allows.
-        let capacity = &env.peers.capacity;
-        let has_slowed = capacity.uplink_delay() > SLOWED_DELAY;
-        self.budget.note_carried(if has_slowed { 0.0 } else { capacity.uplink_load() });
+        self.budget.note_carried(env.peers.capacity.uplink_load());
         self.blocked_until = self.budget.ready_at(now, || self.entries.fates(links));
         if now < self.blocked_until {
             if env.peers.capacity.is_fast_and_local() {
