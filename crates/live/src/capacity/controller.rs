@@ -197,9 +197,14 @@ impl Controller {
             State::Startup { .. } => (self.rate * STARTUP_GAIN).min(self.startup_limit()),
             State::Steady { calm: CALM_READINGS } => self.rate * self.tuning.probe_gain,
             State::Confirm { .. } | State::Steady { .. } => self.rate,
-            State::Compete => self.rate * self.tuning.compete_gain,
+            State::Compete => self.rate * self.compete_gain(),
         };
         offer.min(self.ceiling)
+    }
+
+    /// The pace of a link that is known to be shared is only this node's part of it.
+    fn compete_gain(&self) -> f64 {
+        if self.is_shared() { FAIR_OVERLOAD } else { self.tuning.compete_gain }
     }
 
     /// A burst fills any link, so little more than its rate is offered until real traffic has exceeded that. At twice
@@ -291,7 +296,7 @@ impl Controller {
 
     /// A block has met another flow's queue.
     pub fn begin_competing(&mut self) {
-        self.rate = self.rate.max(self.offer() / self.tuning.compete_gain);
+        self.rate = self.rate.max(self.offer() / self.compete_gain());
         (self.state, self.probe) = (State::Compete, None);
     }
 
@@ -465,7 +470,12 @@ impl Controller {
         let confirm = |rate: f64| Confirm { train: confirm_gain * rate };
         let (state, rate) = match (self.state, event) {
             (Startup { .. }, Overloaded(rate)) => (STEADY, rate.min(self.offer())),
-            (Compete, Overloaded(rate)) => (Compete, rate.min(old)),
+            // If no other flow is known, the queue was the uplink's own, and competing only loses packets.
+            (Compete, Overloaded(rate))
+                if self.is_shared() || self.direction == Direction::Down =>
+            {
+                (Compete, rate.min(old))
+            }
             (_, Overloaded(rate)) => (STEADY, rate.min(old)),
 
             (Startup { best }, TrainPassed(rate) | Carried(rate) | Queued(rate)) => {

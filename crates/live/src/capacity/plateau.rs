@@ -50,7 +50,7 @@ impl Plateau {
         is_startup: bool,
         is_shared: bool,
     ) -> Verdict {
-        let own_queue = scaled(span, (reading.dispersion - 1.0).max(0.0));
+        let own_queue = scaled(span, (finding.overload - 1.0).max(0.0));
         self.foreign_lead += if reading.queue > own_queue + STANDING_QUEUE { 1 } else { -1 };
         let last = std::mem::replace(&mut self.filled, finding.is_full.then_some(finding.least));
         let has_gained = last.map(|last| finding.least > ELASTIC * last);
