@@ -486,8 +486,14 @@ impl Controller {
                 (confirm(rate.max(DRAINING_SHARE * best)), rate.max(floor))
             }
 
-            (Confirm { train }, TrainFilled { rate, .. }) => {
-                self.is_policed = train > GROWTH * confirm_gain * rate;
+            // Behind a queue, two trains differ so much only if another flow has taken a part of the link.
+            (Confirm { .. }, TrainFilled { rate, is_policer: false })
+                if ROUTINE_GAIN * rate < old =>
+            {
+                (Startup { best: old }, old)
+            }
+            (Confirm { train }, TrainFilled { rate, is_policer }) => {
+                self.is_policed = is_policer && train > GROWTH * confirm_gain * rate;
                 (STEADY, rate.max(floor))
             }
             (_, TrainFilled { rate, .. }) if self.sharing.is_shared() => (STEADY, rate.max(floor)),

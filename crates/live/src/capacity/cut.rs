@@ -5,7 +5,7 @@
 //! the link had shown. A cut that returns during those steps holds longer each time.
 //!
 //! The *capacity*, which peers are told, is the highest pace of the last seconds that rested on evidence. A
-//! cut reaches it only by lasting, and a step only once the whole cut is undone.
+//! cut reaches it only by lasting, and a step only once the whole cut has been undone and has not returned.
 
 use super::PERIOD;
 
@@ -74,7 +74,7 @@ impl Cut {
 
     fn grounded(&self, pace: f64) -> f64 {
         match self.phase {
-            Phase::Raised { from, .. } if pace < self.shown => from.min(pace),
+            Phase::Raised { from, .. } => from.min(pace),
             _ => pace,
         }
     }

@@ -298,6 +298,7 @@ impl Capacity {
     /// So many `others` may have a link. If they are few their parts are larger, or no train of theirs could
     /// show a link's rate. Those that are `linked` are told if their parts have shrunk.
     pub fn set_others(&mut self, cx: &mut Cx, others: usize, linked: &[PeerId]) {
+        self.trains.set_many_peers(cx.now, others > MAX_HELPERS);
         let before = std::mem::replace(&mut self.parts, others.clamp(1, MAX_HELPERS));
         if self.parts > before {
             linked.iter().for_each(|&peer| self.on_link_up(cx, peer));

@@ -50,14 +50,16 @@ impl Plateau {
         is_startup: bool,
         is_shared: bool,
     ) -> Verdict {
-        let own_queue = scaled(span, (finding.overload - 1.0).max(0.0));
-        self.foreign_lead += if reading.queue > own_queue + STANDING_QUEUE { 1 } else { -1 };
+        let (is_fair, offered) =
+            (finding.overload >= FAIR_OVERLOAD, finding.least * finding.overload);
+        // A train that is far too fast has filled the queue before its part that is read.
+        let excess = if is_fair { finding.overload } else { reading.dispersion } - 1.0;
+        let is_foreign = reading.queue > scaled(span, excess.max(0.0)) + STANDING_QUEUE;
+        self.foreign_lead += if is_foreign { 1 } else { -1 };
         let last = std::mem::replace(&mut self.filled, finding.is_full.then_some(finding.least));
         let has_gained = last.map(|last| finding.least > ELASTIC * last);
         let is_lossy = finding.dropped > 0.0 && !finding.has_queue;
         self.has_passed |= !is_lossy;
-        let (is_fair, offered) =
-            (finding.overload >= FAIR_OVERLOAD, finding.least * finding.overload);
         if is_startup && !self.has_passed {
             self.has_passed = has_gained.is_some();
             match has_gained {

@@ -87,6 +87,7 @@ impl Controller {
     /// Takes in what a train showed. `is_fastest` says that the helpers allow no faster one. Returns true if
     /// such a train has passed with room to spare.
     pub fn on_train(&mut self, reading: Option<Reading>, span: Duration, is_fastest: bool) -> bool {
+        let is_idle = self.load() < self.rate / 2.0;
         let Some(probe) = &mut self.probe else { return false };
         probe.head_start = 0.0;
         let Some(reading) = reading else {
@@ -121,6 +122,11 @@ impl Controller {
         }
         if !matches!(verdict, Verdict::Stands | Verdict::Shared { is_fair: true }) {
             (finding.is_full, finding.is_strained) = (false, false);
+        }
+        // The rate that this train was to check may be only a share as well, unless the queue is this node's own.
+        let is_open = !matches!(verdict, Verdict::Stands | Verdict::RandomLoss) && !finding.is_full;
+        if is_open && !is_startup && is_idle {
+            self.state = State::Startup { best: self.rate };
         }
         let shown = probe.shown;
         let before = if let State::Startup { best } = self.state { best } else { self.rate };
