@@ -381,6 +381,11 @@ impl Controller {
         let is_inferred = self.direction == Direction::Up && finding.dropped > 0.0;
         let bound = if is_inferred { MAX_HIDDEN * delivered } else { f64::INFINITY };
         let most = finding.most.max(last.most).min(bound).max(self.load());
+        // A slow link has too few packets for a good reading. If a faster offer has brought no more
+        // acknowledgements than trains did, their rate stands.
+        let is_raised = is_inferred && matches!(self.state, State::Startup { .. });
+        let proven = self.proven.filter(|proven| is_raised && delivered < GROWTH * proven);
+        let most = proven.map_or(most, |proven| most.min(proven.max(delivered)));
         // A link that seems to be just full, far below its rate, more likely has busy peers.
         let needed = if is_near(most) { AGREEMENT } else { GROWTH };
         let needed = if self.sharing.is_shared() { FAIR_OVERLOAD } else { needed };
@@ -547,7 +552,7 @@ impl Controller {
                     self.direction == Direction::Up && self.last.is_some_and(|it| it.is_congested);
                 if GROWTH * rate < self.cut.shown() {
                     let ground = if is_queued { Ground::Queue } else { Ground::Weak };
-                    self.cut.on_overload(ground, AGREEMENT * rate < old);
+                    self.cut.on_overload(ground, rate);
                 }
             }
             TrainPassed(delivered) | Carried(delivered) | Queued(delivered) => {

@@ -2,12 +2,13 @@
 //!
 //! An overload is evidence of one moment: the link may have slowed for good, or had an outage, or a busy neighbour.
 //! So it lowers only the *pace*, and the *cut* expires. The pace then doubles, step by step, back to the rate that
-//! the link had shown. A cut that returns during those steps holds longer each time.
+//! the link had shown. A cut that returns, during those steps or to the same rate, holds longer each time.
 //!
 //! The *capacity*, which peers are told, is the highest pace of the last seconds that rested on evidence. A
 //! cut reaches it only by lasting, and a step only once the whole cut has been undone and has not returned.
 
 use super::PERIOD;
+use super::controller::agree;
 
 /// A first cut holds for this many periods, and one that keeps returning for up to the second.
 const FIRST_HOLD: f64 = 5.0;
@@ -47,6 +48,8 @@ pub(super) struct Cut {
     phase: Phase,
     /// The rate to which the pace returns, or zero if the link has shown none.
     shown: f64,
+    /// The pace to which it was last cut.
+    level: f64,
     /// How many periods the present pace holds for, and how many it has.
     hold: f64,
     age: f64,
@@ -56,7 +59,14 @@ pub(super) struct Cut {
 
 impl Cut {
     pub fn new(shown: f64) -> Self {
-        Self { phase: Phase::Whole, shown, hold: FIRST_HOLD, age: 0.0, window: [0.0; _] }
+        Self {
+            phase: Phase::Whole,
+            shown,
+            level: 0.0,
+            hold: FIRST_HOLD,
+            age: 0.0,
+            window: [0.0; _],
+        }
     }
 
     pub fn shown(&self) -> f64 {
@@ -87,13 +97,15 @@ impl Cut {
         }
     }
 
-    /// The link has been found full well below what it had shown. Only a cut that `is_deeper` than the one
-    /// in force starts its time again, or lasting loss would keep the pace from ever being tested.
-    pub fn on_overload(&mut self, ground: Ground, is_deeper: bool) {
+    /// The link has been found full at this `pace`, well below what it had shown. Only a deeper cut than the
+    /// one in force starts its time again, or lasting loss would keep the pace from ever being tested.
+    pub fn on_overload(&mut self, ground: Ground, pace: f64) {
+        let is_same = agree(pace, std::mem::replace(&mut self.level, pace));
         match self.phase {
-            Phase::Held(_) if !is_deeper => {}
-            Phase::Held(_) | Phase::Whole => self.age = 0.0,
-            Phase::Raised { .. } => {
+            Phase::Held(_) if is_same => {}
+            Phase::Held(_) => self.age = 0.0,
+            Phase::Whole if !is_same => self.age = 0.0,
+            Phase::Whole | Phase::Raised { .. } => {
                 (self.hold, self.age) = ((BACKOFF * self.hold).min(LONGEST_HOLD), 0.0);
             }
         }
@@ -143,7 +155,7 @@ mod tests {
             (Ground::Queue, true, FIRST_HOLD / UNTESTED),
         ] {
             let mut cut = Cut::new(RATE);
-            cut.on_overload(ground, true);
+            cut.on_overload(ground, RATE / 8.0);
             assert_eq!(periods_to_step(&mut cut, RATE / 8.0, has_passed), periods);
             assert_eq!((0..200).fold(RATE / 4.0, |it, _| cut.end_period(it, has_passed)), RATE);
             assert!(!cut.is_in_force());
@@ -154,7 +166,7 @@ mod tests {
     fn a_cut_that_returns_holds_longer_each_time_up_to_a_limit() {
         let mut cut = Cut::new(RATE);
         for hold in [FIRST_HOLD, BACKOFF * FIRST_HOLD, LONGEST_HOLD, LONGEST_HOLD] {
-            cut.on_overload(Ground::Weak, true);
+            cut.on_overload(Ground::Weak, RATE / 8.0);
             assert_eq!(periods_to_step(&mut cut, RATE / 8.0, true), hold);
         }
     }
@@ -163,7 +175,7 @@ mod tests {
     fn the_capacity_follows_only_a_cut_that_lasts_and_no_step_that_is_untested() {
         let mut cut = Cut::new(RATE);
         cut.end_period(RATE, true);
-        cut.on_overload(Ground::Queue, true);
+        cut.on_overload(Ground::Queue, RATE / 8.0);
         for _ in 0..WINDOW_PERIODS {
             assert_eq!(cut.capacity(RATE / 8.0), RATE);
             cut.end_period(RATE / 8.0, true);

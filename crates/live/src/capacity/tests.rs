@@ -258,10 +258,18 @@ fn blocks_follow_a_link_that_halves_and_doubles() {
         for kind in [QUEUE, Kind::Queue(0.005), Kind::Policer(0.05)] {
             let mut model = measured(Model::new(direction, 25.0, kind, 0));
             model.link.rate /= 2.0;
+            model.view.live_block_bytes = u64::MAX;
+            model.send(ms(1200), |_| 1.0);
+            assert_close(&model, 0.8..1.25);
+            // Loss alone may have been an outage, so that cut expires. It holds once it has returned.
+            model.send(ms(400), |_| 1.0);
+            model.view.live_block_bytes = 0;
+            model.idle(ms(4400));
+            if matches!(kind, Kind::Queue(0.1)) {
+                assert_close(&model, 0.8..1.25);
+            }
             model.block();
-            // Only a step of the pace tells a policer that has slowed from an outage that has ended.
-            assert!((0.8..1.25).contains(&(model.controller().capacity() / model.link.rate)));
-            assert_close(&model, 0.8..if matches!(kind, Kind::Queue(0.1)) { 1.25 } else { 2.5 });
+            assert_close(&model, 0.8..1.25);
             model.link.rate *= 2.0;
             model.block();
             model.block();

@@ -156,7 +156,7 @@ impl Controller {
             // Loss alone may be a spell, so only a queue settles that the link has slowed.
             let is_cut = !finding.has_queue && GROWTH * self.rate < shown;
             if is_cut {
-                self.cut.on_overload(Ground::Weak, true);
+                self.cut.on_overload(Ground::Weak, self.rate);
             } else {
                 self.cut = Cut::new(self.rate);
             }
