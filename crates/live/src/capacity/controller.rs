@@ -416,7 +416,8 @@ impl Controller {
         Some(finding)
     }
 
-    /// Learns a loss that has begun or ended. A pace that random loss has cut is restored.
+    /// Learns a loss that has begun or ended. A pace that random loss has cut is restored. A flow's first reading
+    /// does not count, since a policer's burst hides a part of its loss.
     fn review_loss(&mut self, reading: &Reading) {
         let (finding, counts) = (self.judge.judge(reading), reading.fair());
         if self.judge.has_loss_ended(reading.all) {
@@ -426,7 +427,9 @@ impl Controller {
         let lossy = Lossy { pace: self.rate, offered: reading.median_rate / passed, counts };
         if finding.is_congested || !self.judge.is_excessive(reading.all.loss()) {
             self.loss_test = LossTest::default();
-        } else if let Some((counts, pace)) = self.loss_test.observe(lossy) {
+        } else if self.readings > 1
+            && let Some((counts, pace)) = self.loss_test.observe(lossy)
+        {
             debug!(direction = ?self.direction, loss = counts.loss(), pace, "loss is random");
             self.judge.relearn_loss(counts);
             self.rate = self.rate.max(pace);

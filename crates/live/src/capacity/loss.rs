@@ -8,7 +8,9 @@ use super::meter::LossCounts;
 
 /// The pace and the traffic must both have changed by this factor for their loss to be compared.
 const STEP: f64 = 1.15;
-/// Each rate needs this many readings, since one may cover a single outage, or a change of pace.
+/// The earlier rate needs this many packets.
+const MIN_PACKETS: f64 = 100.0;
+/// The later one needs this many readings, since its first covers the change of pace.
 const MIN_READINGS: u32 = 2;
 
 /// One or more readings that lost more than usual, and met no queue. Rates are in bytes a second.
@@ -58,7 +60,12 @@ pub(super) struct LossTest {
 impl LossTest {
     /// If the loss has proved to be random, this returns its counts and the pace at which it began.
     pub fn observe(&mut self, lossy: Lossy) -> Option<(LossCounts, f64)> {
+        let is_first = self.first_pace == 0.0;
         self.first_pace = self.first_pace.max(lossy.pace);
+        // The loss began somewhere within this reading.
+        if is_first {
+            return None;
+        }
         let Some(earlier) = self.earlier.filter(|it| apart(it.sum.pace, lossy.pace) > STEP.ln())
         else {
             Level::add(&mut self.earlier, lossy);
@@ -72,7 +79,9 @@ impl LossTest {
         }
         // The share that an overloaded link passes would have changed by all of that step. If it has changed by
         // more, the link has slowed again, or was a policer with a burst to spend.
-        if earlier.readings < MIN_READINGS || apart(earlier.passed(), later.passed()) > step / 2.0 {
+        if earlier.sum.counts.sent < MIN_PACKETS
+            || apart(earlier.passed(), later.passed()) > step / 2.0
+        {
             (self.earlier, self.later) = (Some(later), None);
             return None;
         }

@@ -42,11 +42,12 @@ pub(super) struct Plateau {
 }
 
 impl Plateau {
-    /// Judges a train that lasted for `span`. The usual loss is unknown in a startup.
+    /// Judges a train that lasted for `span`, which is absent if this node's own traffic may have made the queue.
+    /// The usual loss is unknown in a startup.
     pub fn review(
         &mut self,
         (reading, finding): (&Reading, &Finding),
-        span: Duration,
+        span: Option<Duration>,
         is_startup: bool,
         is_shared: bool,
     ) -> Verdict {
@@ -54,7 +55,8 @@ impl Plateau {
             (finding.overload >= FAIR_OVERLOAD, finding.least * finding.overload);
         // A train that is far too fast has filled the queue before its part that is read.
         let excess = if is_fair { finding.overload } else { reading.dispersion } - 1.0;
-        let is_foreign = reading.queue > scaled(span, excess.max(0.0)) + STANDING_QUEUE;
+        let is_foreign =
+            span.is_some_and(|span| reading.queue > scaled(span, excess.max(0.0)) + STANDING_QUEUE);
         self.foreign_lead += if is_foreign { 1 } else { -1 };
         let last = std::mem::replace(&mut self.filled, finding.is_full.then_some(finding.least));
         let has_gained = last.map(|last| finding.least > ELASTIC * last);
@@ -95,7 +97,7 @@ mod tests {
             let is_full = overload > 1.0;
             let finding =
                 Finding { least, overload, dropped, has_queue, is_full, ..Finding::default() };
-            plateau.review((&reading, &finding), ms(100), true, false)
+            plateau.review((&reading, &finding), Some(ms(100)), true, false)
         })
     }
 

@@ -87,7 +87,7 @@ impl Controller {
     /// Takes in what a train showed. `is_fastest` says that the helpers allow no faster one. Returns true if
     /// such a train has passed with room to spare.
     pub fn on_train(&mut self, reading: Option<Reading>, span: Duration, is_fastest: bool) -> bool {
-        let is_idle = self.load() < self.rate / 2.0;
+        let load = self.load();
         let Some(probe) = &mut self.probe else { return false };
         probe.head_start = 0.0;
         let Some(reading) = reading else {
@@ -107,6 +107,8 @@ impl Controller {
         let is_startup = matches!(self.state, State::Startup { .. });
         let mut finding = self.judge.judge(&reading);
         let is_shared = self.sharing.is_shared();
+        let is_idle = load < finding.least / 2.0;
+        let span = is_idle.then_some(span);
         let verdict = probe.plateau.review((&reading, &finding), span, is_startup, is_shared);
         match verdict {
             Verdict::Stands => {}
