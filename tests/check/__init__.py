@@ -6,7 +6,17 @@ wrong. It excuses a node only for a fault that the record shows.
 
 from typing import NamedTuple
 
-from . import answers, certificates, contents, custody, headers, liveness, recovery, signatures
+from . import (
+    answers,
+    certificates,
+    contents,
+    custody,
+    feeds,
+    headers,
+    liveness,
+    recovery,
+    signatures,
+)
 from .history import History
 
 # These assume one set of equal stakes, no liar, and the entries that tests/random adds.
@@ -23,6 +33,10 @@ UNDER_LOAD = {
         recovery.every_key_recovers,
         recovery.confirmed_blocks_outlast_the_faults,
         recovery.confirmed_blocks_come_in_time,
+        feeds.the_feed_gives_a_block_once_and_in_order,
+        feeds.a_cursor_names_one_place,
+        feeds.a_cursor_is_refused_only_for_a_cause,
+        feeds.the_feed_leaves_no_hole_unsaid,
     )
 }
 CHECKS = UNDER_LOAD | {

@@ -12,6 +12,9 @@ def a_verdict_never_goes_back(history):
     debts, verdicts, sights = debts_by_root(history), {}, defaultdict(list)
     for entry, header in shown_headers(history):
         sights[header["root"]].append((entry, header["slot"]))
+    for entry in history.events("available"):
+        if (slot := entry["event"].get("slot")) is not None:
+            sights[entry["event"]["root"]].append((entry, slot))
 
     def is_retained(call):
         """Bytes that are published again stay longer only where the later header has arrived."""

@@ -13,6 +13,9 @@ def roots_and_digests(history):
     for call in history.successes("read_stream"):
         if call["said"].get("verdict") == "available":
             yield call, call["said"]["root"], call["got"]
+    for entry in history.of("feed"):
+        if entry["line"]["type"] == "block":
+            yield entry, entry["line"]["root"], entry["line"]["got"]
 
 
 def bytes_match_their_root(history):

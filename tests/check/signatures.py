@@ -20,6 +20,9 @@ def shown_headers(history):
             yield call, {**listed, "slot": call["slot"]}
     for entry in history.events("announced"):
         yield entry, entry["event"]
+    for entry in history.of("feed"):
+        if entry["line"]["type"] == "block":
+            yield entry, entry["line"]
 
 
 def one_block_for_a_key_and_slot(history):

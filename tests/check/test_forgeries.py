@@ -7,6 +7,7 @@ import pytest
 import check
 from check.calls import parsed
 from rig import block, require, until
+from rig.feeds import FeedReader
 
 OTHER_ROOT, FORGERIES = "ab" * 32, []
 
@@ -30,13 +31,13 @@ def record(network):
         require(node.header(published) and node.slot_blocks(1) and node.read_stream(2))
         require(node.custody(published) and node.chunk(published))
     require(net[1].fetch(supplied))
-    return Forger(net.record, published, supplied)
+    return Forger(net, published, supplied)
 
 
 class Forger:
-    def __init__(self, record, published, supplied):
-        self.entries, self.blocks = copy.deepcopy(list(record.entries)), record.blocks
-        self.published, self.supplied = published, supplied
+    def __init__(self, net, published, supplied):
+        self.entries, self.blocks = copy.deepcopy(list(net.record.entries)), net.record.blocks
+        self.net, self.published, self.supplied = net, published, supplied
 
     def findings(self):
         return {it.check for it in check.judge(self.entries, self.blocks, slack_s=3)}
@@ -166,6 +167,14 @@ def a_wipe_costs_a_supply(f):
 @caught_by("a_verdict_never_goes_back")
 def a_fetched_block_goes_missing(f):
     f.refuse(f.add(f.last("get", root=f.supplied), node=2), "missing")
+
+
+@caught_by("a_verdict_never_goes_back")
+def bytes_that_were_published_again_go_missing(f):
+    f.add(f.last("advance"), path="/v1/slots/200")
+    event = {"type": "available", "root": f.published, "slot": 200}
+    f.note("event", 2, event=event)
+    f.refuse(f.add(f.last("get", root=f.published), node=2), "missing")
 
 
 @caught_by("expired_needs_a_named_old_slot")
@@ -337,6 +346,53 @@ def a_block_whose_signers_are_wiped_reaches_only_one_node(f):
 @caught_by(None)
 def a_certified_block_is_lost_with_all_disks(f):
     _audit_in_vain(f, range(4))
+
+
+def _fed(f):
+    """Node 1's feed of the two blocks, and an audit that owes both."""
+    reader = FeedReader(f.net[1])
+    reader.read(3, "raw")
+    entries = copy.deepcopy([it for it in f.net.record.entries if it["kind"] == "feed"])
+    f.entries += entries
+    f.note("feed_audit", 1, **{"pass": reader.number}, owed=list(reader.blocks), held=[])
+    return entries[1:]
+
+
+@caught_by(None)
+def the_feed_is_read(f):
+    _fed(f)
+
+
+@caught_by("bytes_match_their_root")
+def the_feed_has_other_bytes(f):
+    _fed(f)[0]["line"]["got"] = f.last("supply")["sent"]
+
+
+@caught_by("the_feed_gives_a_block_once_and_in_order")
+def the_feed_repeats_a_block(f):
+    f.add(_fed(f)[1])
+
+
+@caught_by("the_feed_gives_a_block_once_and_in_order")
+def the_feed_swaps_two_blocks(f):
+    first, second = _fed(f)
+    first["line"], second["line"] = second["line"], first["line"]
+
+
+@caught_by("a_cursor_names_one_place")
+def another_reader_gets_another_block(f):
+    first, second = _fed(f)
+    f.add(second, after=first["after"], **{"pass": -1})
+
+
+@caught_by("a_cursor_is_refused_only_for_a_cause")
+def a_sound_disk_forgets_a_cursor(f):
+    f.add(_fed(f)[1], line={"type": "error", "error": "cursor_unknown"})
+
+
+@caught_by("the_feed_leaves_no_hole_unsaid")
+def the_feed_skips_a_block(f):
+    f.entries.remove(_fed(f)[0])
 
 
 @pytest.mark.parametrize(("forge", "name"), FORGERIES)

@@ -74,7 +74,7 @@ class Api:
         if isinstance(body, dict | list):
             entry["asked"], headers["Content-Type"] = body, "application/json"
             body = json.dumps(body).encode()
-        elif body:
+        elif body or (body is not None and path.endswith("/block")):
             entry["sent"] = self.record.digest(body)
         try:
             with contextlib.closing(self.connect(seconds)) as connection:
