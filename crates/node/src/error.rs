@@ -47,6 +47,12 @@ pub enum Error {
     /// A drain has not ended in time, and still waits for these roots. The node goes on draining.
     #[error("{}", not_drained(.0))]
     NotDrained(Vec<Root>),
+    /// A follower with [`keep_slots`](crate::Builder::keep_slots) has blocks that no peer would take over.
+    #[error(
+        "this node is an archive, and no peer takes over its old blocks; copy its data directory \
+         while it is stopped, or start it without keep_slots to give them up"
+    )]
+    ArchiveNotDrained,
     /// A list of items is wrong in itself.
     #[error(transparent)]
     BadItems(#[from] BadItems),

@@ -79,7 +79,12 @@ impl Custodian {
 
     /// True while all that this node has confirmed is freshly confirmed elsewhere, or has expired.
     pub fn is_safe_to_wipe(&self) -> bool {
-        self.handover.is_safe_to_wipe(&self.holdings, &self.repairer)
+        !self.is_archive() && self.handover.is_safe_to_wipe(&self.holdings, &self.repairer)
+    }
+
+    /// True if this node keeps blocks that have expired elsewhere, so that no peer can take them over.
+    pub fn is_archive(&self) -> bool {
+        self.holdings.ledger.is_archive()
     }
 
     /// What is owed and not held, and how far a drain has come.

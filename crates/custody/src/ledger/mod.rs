@@ -159,6 +159,11 @@ impl Ledger {
         self.retention.promised().is_zero() && entry.latest().all(has_expired)
     }
 
+    /// True at a follower that keeps blocks for longer than the network does.
+    pub fn is_archive(&self) -> bool {
+        self.retention.own_extra_slots > 0
+    }
+
     /// True if a follower's own retention still has this slot, and its archive had begun by then.
     pub fn is_archived(&self, slot: Slot) -> bool {
         let Retention { own_extra_slots, .. } = self.retention;

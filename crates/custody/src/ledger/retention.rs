@@ -63,7 +63,11 @@ impl Retention {
             margin,
             slot_duration: config.slot_duration,
             slot,
-            confirmed: if config.slots_follow_clock { slot } else { 0 },
+            confirmed: if config.slots_follow_clock && config.extra_heights() == 0 {
+                slot
+            } else {
+                0
+            },
             jumps: Vec::new(),
             history: VecDeque::new(),
         }

@@ -67,6 +67,8 @@ impl Order {
         let was_away = matches!(self.pace, Pace::CatchingUp(_)) || now - self.chain_at > PAUSE;
         (self.chain, self.chain_at) = (chain, now);
         if chain.is_catching_up {
+            // A new log's readers are told this oldest slot, so it must account for those that expire meanwhile.
+            self.watched.get_or_insert(chain.oldest);
             if let Pace::InStep = self.pace {
                 self.pace = Pace::CatchingUp(now);
             }

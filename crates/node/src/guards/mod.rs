@@ -71,16 +71,18 @@ impl Guards {
         self.in_both(|| Ok(store.guard().release_early()?), |it| Ok(it.release_early()?)).ok();
     }
 
-    /// Runs the two at once, so that a block waits for one sync.
+    /// Runs the two at once, so that a block waits for one sync. With no thread to spare, they take turns.
     fn in_both(
         &self,
         on_first: impl FnOnce() -> Result<(), GuardError>,
-        on_second: impl FnOnce(&SecondGuard) -> Result<(), GuardError> + Send,
+        on_second: impl Fn(&SecondGuard) -> Result<(), GuardError> + Sync,
     ) -> Result<(), GuardError> {
         let Some(second) = &self.second else { return on_first() };
         std::thread::scope(|scope| {
             let thread = std::thread::Builder::new().name("swell-guard-file".into());
-            let thread = thread.spawn_scoped(scope, || on_second(second))?;
+            let Ok(thread) = thread.spawn_scoped(scope, || on_second(second)) else {
+                return on_first().and(on_second(second));
+            };
             on_first().and(thread.join().unwrap_or_else(|it| std::panic::resume_unwind(it)))
         })
     }

@@ -65,6 +65,9 @@ impl Node {
 
     /// Returns once the disk has the new state.
     pub(crate) async fn set_draining(&self, is_draining: bool) -> Result<(), Error> {
+        if is_draining && self.ask(|driver| driver.swarm().is_archive()).await? {
+            return Err(Error::ArchiveNotDrained);
+        }
         let begin = move |driver: &mut Driver| {
             driver.take_disk_news();
             driver.handle(custody::Input::Drain(is_draining));

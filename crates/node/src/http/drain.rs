@@ -18,6 +18,7 @@ type Reply = Result<Json<DrainStatus>, Failure>;
     path = "/v1/drain",
     responses(
         (status = 200, body = DrainStatus),
+        (status = 409, body = Problem, description = "`archive`: no peer takes over this follower's old blocks"),
         (status = 507, body = Problem, description = "The drain could not be saved"),
     )
 )]

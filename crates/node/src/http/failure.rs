@@ -125,6 +125,7 @@ impl From<Error> for Failure {
             Error::Draining | Error::Refused(PublishError::Draining) => {
                 (StatusCode::CONFLICT, "draining")
             }
+            Error::ArchiveNotDrained => (StatusCode::CONFLICT, "archive"),
             Error::NotDrained(_) => (StatusCode::GATEWAY_TIMEOUT, "not_drained"),
             Error::NotDispersed => (StatusCode::GATEWAY_TIMEOUT, "not_dispersed"),
             Error::CannotDisperse { .. } => (StatusCode::CONFLICT, "cannot_disperse"),
