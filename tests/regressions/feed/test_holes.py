@@ -33,7 +33,6 @@ def accounts_for(lines, slot):
     return any(it.get("slot") == slot for it in lines) or any(slot in it for it in outages)
 
 
-@pytest.mark.open
 @pytest.mark.nightly
 @pytest.mark.wrong_answer
 @pytest.mark.seconds(20)
