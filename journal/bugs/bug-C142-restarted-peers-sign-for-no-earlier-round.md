@@ -6,7 +6,7 @@
 
 **Cause.** A restart forgets named proposers, and a node takes no header of an unnamed round from its proposer alone.
 
-**Script.** `tests/bugs/adapters/a_block_in_flight_is_never_dispersed_once_its_peers_restart_in_a_later_round.py`
+**Script.** `tests/run --bug C142`
 
 **Fix.** The node writes its last 512 names to a file that is never synced, and a new process takes those of the slots before its first. See [the journal](../what-a-chain-tells-a-node.md#named-proposers).
 

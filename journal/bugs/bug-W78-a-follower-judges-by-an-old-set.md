@@ -8,6 +8,6 @@
 
 **Fix.** That of [W45](bug-W45-certificates-judged-by-an-old-set.md): only an upstream that has caught up can name its set.
 
-**Tests.** W45's, and `tests/bugs/connectors/a_follower_that_lacks_a_set_keeps_calling_a_true_certificate_forged.py`.
+**Tests.** W45's, and `tests/run --bug W78`.
 
 **Cost.** That of W45.

@@ -9,23 +9,33 @@ witness vouches for the slots up to the leeway. `revise_role` used to undo that.
 In the control slot 1 has a block. $SWELL_OLD may be 02005d91 or 2e02cc78.
 """
 
+import os
 import re
+import sys
+import time
+from pathlib import Path
 
-from rigs import steps, upkeep
+sys.path.append(str(Path(__file__).resolve().parents[1] / "procedures"))
+from network import SWELL_OLD, Network, conclude, until  # noqa: E402
 
 
 def trial(has_trigger):
-    assert (old := upkeep.SWELL_OLD), "set SWELL_OLD"
+    assert (old := SWELL_OLD), "set SWELL_OLD"
     flags = ("--told-slots", "--schedule", 0, "--slot-ms", 1000)
-    with steps.Network(4, *flags, has_bls=False) as net:
+    with Network(4, *flags, has_bls=False) as net:
         for config in (home / "config.toml" for home in net.homes):
             config.write_text(re.sub(r"(?m)^read_token_file.*\n", "", config.read_text()))
         net.start_all(program=old)
-        upkeep.fill(net, [] if has_trigger else [1])
+        if not has_trigger:
+            net.reach(1)
+            net.publish(0, 1, os.urandom(2000))
+            time.sleep(net.slot_s)
         net.reach(7)
-        steps.restart(net, net.validators)
+        for step in (net.stop, net.start):
+            for node in net.validators:
+                step(node)
         net.reach(7)
-        is_ready = steps.until(lambda: all(map(net.is_ready, net.validators)), 25)
+        is_ready = until(lambda: all(map(net.is_ready, net.validators)), 25)
         print("node 0 says", net.call(0, "/readyz"))
         for slot in range(7, 14):
             net.reach(slot)
@@ -36,4 +46,4 @@ def trial(has_trigger):
         return False
 
 
-steps.conclude(trial)
+conclude(trial)

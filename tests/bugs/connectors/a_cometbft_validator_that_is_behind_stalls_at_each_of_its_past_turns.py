@@ -21,7 +21,8 @@ It needs Go, or the example's program in COMET.
 import shutil
 import time
 
-from shared import cluster, comet
+import cluster
+import comet
 
 
 def trial(has_trigger):

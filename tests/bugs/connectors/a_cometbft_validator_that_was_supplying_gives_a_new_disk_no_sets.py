@@ -23,7 +23,8 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from rigs import cluster, comet
+import cluster
+import comet
 
 
 def trial(has_trigger):
