@@ -300,7 +300,7 @@ impl Controller {
         (self.state, self.probe) = (State::Compete, None);
     }
 
-    /// Takes in the queue that most paths have met in a period, and whether blocks could have made it.
+    /// Takes in the queue that most paths have met in a period, and whether blocks or trains could have made it.
     pub fn on_queue(&mut self, queue: Duration, is_busy: bool) {
         let was_shared = self.sharing.is_shared();
         self.sharing.end_period(queue, is_busy);

@@ -472,7 +472,8 @@ impl Capacity {
                 _ => Flow::Relayed,
             };
             if gauge.meter.recent(now).next().is_some() {
-                let is_busy = view.live_block_bytes > 0 || !carriers.is_empty();
+                let is_probing = self.prober.deadline() != Time::NEVER;
+                let is_busy = view.live_block_bytes > 0 || !carriers.is_empty() || is_probing;
                 gauge.controller.on_queue(self.delays[direction as usize], is_busy);
             }
             gauge.controller.claim_share(view.live_block_bytes);

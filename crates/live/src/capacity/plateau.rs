@@ -33,7 +33,7 @@ pub(super) enum Verdict {
 /// What the trains of one probe have shown.
 #[derive(Default)]
 pub(super) struct Plateau {
-    /// How many more of them have met a queue that they cannot have made, than have not.
+    /// How many more of them have met a queue that they cannot have made, than have met none.
     foreign_lead: i32,
     /// Whether one has lost no more than usual.
     has_passed: bool,
@@ -53,11 +53,13 @@ impl Plateau {
     ) -> Verdict {
         let (is_fair, offered) =
             (finding.overload >= FAIR_OVERLOAD, finding.least * finding.overload);
-        // A train that is far too fast has filled the queue before its part that is read.
-        let excess = if is_fair { finding.overload } else { reading.dispersion } - 1.0;
-        let is_foreign =
-            span.is_some_and(|span| reading.queue > scaled(span, excess.max(0.0)) + STANDING_QUEUE);
-        self.foreign_lead += if is_foreign { 1 } else { -1 };
+        // A train that loses packets may have filled the queue before its part that is read.
+        let excess = (reading.dispersion / (1.0 - reading.all.loss()) - 1.0).max(0.0);
+        if reading.queue <= STANDING_QUEUE {
+            self.foreign_lead -= 1;
+        } else if span.is_some_and(|span| reading.queue > scaled(span, excess) + STANDING_QUEUE) {
+            self.foreign_lead += 1;
+        }
         let last = std::mem::replace(&mut self.filled, finding.is_full.then_some(finding.least));
         let has_gained = last.map(|last| finding.least > ELASTIC * last);
         let is_lossy = finding.dropped > 0.0 && !finding.has_queue;

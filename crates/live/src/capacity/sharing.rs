@@ -28,7 +28,7 @@ impl Sharing {
         *self = Self { is_shared: true, periods_against: 0 };
     }
 
-    /// Takes in the queue of a period, and whether blocks could have made it.
+    /// Takes in the queue of a period, and whether blocks or trains could have made it.
     pub fn end_period(&mut self, queue: Duration, is_busy: bool) {
         let is_against = match self.is_shared {
             true => queue < MIN_QUEUE,
