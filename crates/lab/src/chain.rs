@@ -19,7 +19,14 @@ pub struct Chain {
     pub id: ChainId,
     /// Its validators, schedules and lanes. A validator's index in the plan is its `PeerId`.
     pub epochs: Vec<Arc<Epoch>>,
-    indexes: OnceLock<Arc<BTreeMap<PublicKey, usize>>>,
+    keys: OnceLock<Arc<Keys>>,
+}
+
+/// The keys of all of a plan's nodes, which take long to derive.
+#[derive(Debug)]
+pub(crate) struct Keys {
+    pub by_index: Vec<PublicKey>,
+    pub indexes: BTreeMap<PublicKey, usize>,
 }
 
 /// A schedule that says nothing of the slots after the last that has been named.
@@ -120,7 +127,7 @@ impl Chain {
             let set = set.taking(turns);
             epochs.push(Arc::new(set.into_epoch(epochs.last().map(|last| &**last))));
         }
-        Self { id: ChainId::named(Self::NAME), epochs, indexes: OnceLock::new() }
+        Self { id: ChainId::named(Self::NAME), epochs, keys: OnceLock::new() }
     }
 
     /// The epoch that a slot is in.
@@ -140,10 +147,12 @@ impl Chain {
         nodes.into_iter().map(key).collect()
     }
 
-    /// The index of each of the plan's nodes, by its key.
-    pub fn indexes(&self, plan: &Plan) -> Arc<BTreeMap<PublicKey, usize>> {
-        let keys = || Self::keys(plan, 0..plan.validators.len()).into_iter();
-        self.indexes.get_or_init(|| Arc::new(keys().zip(0..).collect())).clone()
+    pub(crate) fn all_keys(&self, plan: &Plan) -> Arc<Keys> {
+        let derive = || {
+            let by_index = Self::keys(plan, 0..plan.validators.len());
+            Arc::new(Keys { indexes: by_index.iter().copied().zip(0..).collect(), by_index })
+        };
+        self.keys.get_or_init(derive).clone()
     }
 
     /// One validator's settings.

@@ -4,18 +4,16 @@
 //! Liars, probes and the simulator's network use the lab's names, and this translates around them. Two followers may each
 //! be the other's source, and then have two connections. The one that the lower index dials has [`SECOND`] in its name.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use swell_node::Places;
 use swell_protocol::wire::{Packet, Run};
-use swell_protocol::{
-    Engine, Event, FollowerId, Input, Output, PeerId, PublicKey, Swarm, Time, live,
-};
+use swell_protocol::{Engine, Event, FollowerId, Input, Output, PeerId, Swarm, Time, live};
 
-use crate::chain::Chain;
+use crate::chain::{Chain, Keys};
 use crate::plan::Plan;
 
 /// No index and no engine's name has this bit.
@@ -70,9 +68,9 @@ fn rename(
     if plan.followers().is_empty() {
         return inner;
     }
-    let (indexes, first_follower) = (chain.indexes(plan), plan.validator_count());
+    let (keys, first_follower) = (chain.all_keys(plan), plan.validator_count());
     let (inwards, outwards) = Default::default();
-    let mut renamed = Renamed { inner, outside, me, first_follower, indexes, inwards, outwards };
+    let mut renamed = Renamed { inner, outside, me, first_follower, keys, inwards, outwards };
     for (&upstream, own) in plan.validators[me].upstreams.iter().zip((0..).map(PeerId)) {
         renamed.pair(own, Some(upstream));
     }
@@ -84,7 +82,7 @@ struct Renamed {
     outside: Outside,
     me: usize,
     first_follower: usize,
-    indexes: Arc<BTreeMap<PublicKey, usize>>,
+    keys: Arc<Keys>,
     inwards: FxHashMap<PeerId, PeerId>,
     outwards: FxHashMap<PeerId, PeerId>,
 }
@@ -121,7 +119,7 @@ impl Renamed {
         let node = node_of(peer);
         let is_inbound = node >= self.first_follower && peer == self.lab_name(node, true);
         let (Outside::Simulator(door), true) = (&mut self.outside, is_inbound) else { return true };
-        let key = self.indexes.iter().find(|it| *it.1 == node).map(|it| *it.0);
+        let key = self.keys.by_index.get(node).copied();
         let is_taken = |own| door.taken.contains(&own);
         let address = SocketAddr::from((Ipv4Addr::from_bits(10 << 24 | node as u32), 7400));
         let own = key.and_then(|key| door.places.take(key, is_taken));
@@ -149,7 +147,7 @@ impl Engine for Renamed {
         match input {
             Input::Live(live::Input::Connected { peer, .. }) if !self.admit(now, peer) => return,
             Input::Live(live::Input::Newcomer(own, newcomer)) => {
-                self.pair(own, self.indexes.get(&newcomer.key).copied())
+                self.pair(own, self.keys.indexes.get(&newcomer.key).copied())
             }
             _ => {}
         }
@@ -197,7 +195,7 @@ impl Engine for Renamed {
             (&Output::Live(live::Output::Assign(own, node)), _)
                 if FollowerId::of(own).is_none() =>
             {
-                self.pair(own, node.and_then(|(key, _)| self.indexes.get(&key).copied()))
+                self.pair(own, node.and_then(|(key, _)| self.keys.indexes.get(&key).copied()))
             }
             (&Output::Live(live::Output::Assign(own, node)), Outside::Simulator(door)) => {
                 door.places.assign_guest(own, node.map(|(key, _)| key))

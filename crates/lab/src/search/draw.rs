@@ -40,6 +40,8 @@ const FIRST_WRONG_RATES_SEED: u64 = 6_000_000;
 /// Seeds from here on have [`followers`]. Every second one has links of every kind, and one in five
 /// has items.
 const FIRST_FOLLOWERS_SEED: u64 = 7_000_000;
+/// Of those, these have a public roster.
+const PUBLIC_SEEDS: std::ops::Range<u64> = 7_500_000..8_000_000;
 /// These seeds, instead, leave one of many validators with a block, which is then [`scarce`].
 const SCARCE_SEEDS: std::ops::Range<u64> = 8_000_000..9_000_000;
 /// These seeds, instead, put [`custody`] to the test with supplies, drains and replaced disks.
@@ -83,6 +85,7 @@ pub fn scenario(seed: u64) -> Scenario {
         items::vary(&mut scenario);
     }
     if seed >= FIRST_FOLLOWERS_SEED {
+        scenario.node.public = PUBLIC_SEEDS.contains(&seed);
         followers::add(&mut scenario, is_calm);
     } else if seed >= FIRST_WRONG_RATES_SEED {
         links::mislead(&mut scenario, is_calm);

@@ -31,7 +31,6 @@ pub(super) fn add(scenario: &mut Scenario, is_calm: bool) {
     let count: usize = tiers.iter().map(|(count, _)| count).sum();
     let tier = |(count, from)| Followers { count, classes: classes.clone(), upstreams: vec![from] };
     scenario.followers = tiers.into_iter().map(tier).collect();
-    scenario.node.public = false;
     // They may all depend on the slowest uplink.
     let bytes_s = Plan::resolve(scenario, Overrides::default()).map_or(0.0, |plan| {
         let slowest_bps = plan.validators.iter().map(|node| node.link.up_bps).min().unwrap_or(1);

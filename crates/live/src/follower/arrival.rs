@@ -133,7 +133,7 @@ impl Arrival {
         let count = if now < due_at + grace { promise.owed } else { at_pace };
         // What a source sends late would come twice, if others were asked for the same stripes.
         let is_busy = promise.owed > 0 && now - source.served_at() < STALLED;
-        let has_begun = source.asks.get(self.id.root).is_some_and(|ask| ask.served_at.is_some());
+        let has_begun = source.asks.get(self.id.root).is_some_and(|ask| ask.served > 0);
         let is_coming = count > 0 || (is_busy && (has_begun || now - self.began_at > STALLED));
         let stripes = if is_coming { promise.stripes } else { Stripes::NONE };
         match now - promise.made_at < LATE {

@@ -47,8 +47,8 @@ pub(crate) struct Ask {
     /// Whether it is the source's own block, and was taken up in its turn.
     pub is_own: bool,
     pub promise: Promise,
-    /// When a chunk last came, and whether any since the promise was new.
-    pub served_at: Option<Time>,
+    /// How many chunks have come, and whether any since the promise was new.
+    pub served: u32,
     pub was_useful: bool,
     /// Its chunks that have overtaken their proofs.
     pub waiting: Vec<Piece>,
@@ -57,7 +57,7 @@ pub(crate) struct Ask {
 impl Ask {
     pub fn new(id: BlockId, alias: Alias, is_own: bool, promise: Promise) -> Self {
         let (alias, waiting) = (Some(alias), Vec::new());
-        Self { id, alias, twin: None, is_own, promise, served_at: None, was_useful: false, waiting }
+        Self { id, alias, twin: None, is_own, promise, served: 0, was_useful: false, waiting }
     }
 }
 

@@ -69,6 +69,8 @@ pub(crate) const MAX_DROPPED: usize = 150;
 
 /// The blocks that are being gathered are looked at this often, to see whether they will come short.
 const REPAIR_GAP: Duration = Duration::from_millis(20);
+/// A source has missed a block if it has brought less than one part in so many of its share. A drip must not count as service.
+const LEAST_PART: u32 = 4;
 /// Trains need so many relays among the sources. Fewer might show their own downlinks.
 const ENOUGH_CONTACTS: usize = 4;
 
@@ -238,10 +240,10 @@ impl Follower {
         };
         let (wanted, source) = (self.first_request(from, label), &mut self.upstreams[from.index()]);
         let (push, held) = (source.asks.take_push(alias), &self.arrivals[position].held);
-        match source.asks.get(id.root).map(|ask| (ask.id, ask.served_at)) {
+        match source.asks.get(id.root).map(|ask| (ask.id, ask.served)) {
             Some(_) if push.is_some() => _ = source.asks.close(id.root, cx.scale),
             // A source drops a request for a block that it has lost sight of.
-            Some((asked, None)) if asked == id => return source.repeat(id.root, held),
+            Some((asked, 0)) if asked == id => return source.repeat(id.root, held),
             Some(_) => return,
             None => {}
         }
@@ -327,8 +329,8 @@ impl Follower {
                 }
             }
             (_, PieceId::Chunk(_)) => {
-                (ask.promise.owed, ask.served_at) =
-                    (ask.promise.owed.saturating_sub(1), Some(cx.now));
+                ask.promise.owed = ask.promise.owed.saturating_sub(1);
+                ask.served = ask.served.saturating_add(1);
                 if checked == Checked::New {
                     ask.was_useful = true;
                     arrival.on_gain(cx.now);
@@ -351,9 +353,11 @@ impl Follower {
         cx.output(Output::Rebuild(id, held.commitment(), held.pieces()));
         cx.raise(Signal::Gathered(id, first_chunk_at.unwrap_or(cx.now)));
         for source in &mut self.upstreams {
-            let has_served = source.stop(cx, root).is_some_and(|ask| ask.served_at.is_some());
-            if reason == Reason::Live && source.share(proposer).seats() > 0 {
-                source.misses = if has_served { 0 } else { source.misses.saturating_add(1) };
+            let served = source.stop(cx, root).map_or(0, |ask| ask.served);
+            let due = source.share(proposer).stripes().first_parts(held.layout());
+            if reason == Reason::Live && due > 0 {
+                let has_missed = served < due / LEAST_PART || served == 0;
+                source.misses = if has_missed { source.misses.saturating_add(1) } else { 0 };
             }
         }
         self.judge_deputy(cx.now, id.proposer, began_at);

@@ -36,6 +36,8 @@ const HOST_GAP: Duration = Duration::from_secs(5);
 const NAT_MEMORY: Duration = Duration::from_secs(300);
 /// A candidate is tried if it seems to be this much better than a present source.
 const LEAST_GAIN_MS: f64 = 10.0;
+/// What each dial adds to the guess at a candidate that has never made an offer.
+const UNANSWERED_MS: f64 = 500.0;
 /// What is guessed of a validator that has not been tried.
 const VALIDATOR_MS: f64 = 100.0;
 /// So many validators are candidates at a time, if the roster has as many.
@@ -85,6 +87,13 @@ struct Candidate {
     misses: u32,
     dials: Attempts,
     dialled_at: Option<Time>,
+}
+
+impl Candidate {
+    /// A referral can claim any delay. Without this, those that never answer would stay ahead of all true ones.
+    fn doubt_ms(&self) -> f64 {
+        if self.is_measured { 0.0 } else { UNANSWERED_MS * f64::from(self.dials.in_vain) }
+    }
 }
 
 pub(super) struct Scout {
@@ -212,6 +221,7 @@ impl Scout {
         worst.sort_by(|a, b| b.1.total_cmp(&a.1));
         let stripes =
             worst.iter().take(unfed.max(Stripes::COUNT as usize / 2)).map(|it| it.0).collect();
+        source.owes_referrals = true;
         source.send(Relay::WantReferrals { stripes }.into());
         self.questions.add(cx, QUESTIONS);
     }
@@ -245,7 +255,7 @@ impl Scout {
             let gains = open.filter_map(|(&key, it)| {
                 let taps = costs.iter().enumerate().filter(|(_, tap)| it.stripes.has(tap.0));
                 let (tap, &(_, cost)) = taps.max_by(|a, b| a.1.1.total_cmp(&b.1.1))?;
-                let guess = it.delay_ms + it.distance_ms + penalty_ms(it.misses);
+                let guess = it.delay_ms + it.distance_ms + penalty_ms(it.misses) + it.doubt_ms();
                 Some((cost - guess, tap, key, it.address))
             });
             let best = gains.max_by(|a, b| a.0.total_cmp(&b.0)).filter(|it| it.0 > LEAST_GAIN_MS);

@@ -71,10 +71,12 @@ pub(crate) struct Upstream {
     /// How often the pause before that has doubled.
     doublings: u32,
     pub(super) banned_until: Time,
-    /// How many blocks in a row others have brought without anything of its share.
+    /// How many blocks in a row others have brought with next to nothing of its share.
     pub(super) misses: u32,
     /// It is asked for no seat before this time, since it has refused one.
     pub(super) refuses_until: Time,
+    /// Whether it has been asked for referrals, and has not answered. Nobody can fill the table of candidates unasked.
+    pub(super) owes_referrals: bool,
     /// When it was last needed, or was found.
     pub(super) used_at: Time,
     grant: Grant,
@@ -101,6 +103,7 @@ impl Upstream {
             doublings: 0,
             banned_until,
             misses: 0,
+            owes_referrals: false,
             refuses_until,
             used_at,
             grant: Grant::new(ceiling),

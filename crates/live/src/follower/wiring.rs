@@ -130,7 +130,7 @@ impl Wiring {
                 source.used_at = if is_first { cx.now } else { source.used_at };
                 self.review(cx, sources, is_first);
             }
-            Relay::Referrals { referrals } => {
+            Relay::Referrals { referrals } if std::mem::take(&mut source.owes_referrals) => {
                 // A validator is dialled only by the roster, and so only as often as validators are.
                 let is_fit = |it: &&Referral| {
                     it.key != self.key && it.address.is_none() == members.is_validator(&it.key)

@@ -14,14 +14,14 @@ impl Rig {
     }
 
     fn subscription(&self, to: usize) -> Subscription {
-        let all = self.heard.iter().filter_map(|(at, message)| match message {
+        let mut all = self.heard.iter().filter_map(|(at, message)| match message {
             Message::Relay(it) if *at == to => match &**it {
                 Relay::Subscribe { subscription } => Some(subscription),
                 _ => None,
             },
             _ => None,
         });
-        all.last().unwrap().clone()
+        all.next_back().unwrap().clone()
     }
 
     /// An upstream says that it pushes what it was subscribed to. Gives those chunks.
@@ -152,6 +152,7 @@ fn a_follower_relays_once_a_stranger_has_reached_it_and_takes_no_path_through_it
 fn a_source_can_have_it_dial_only_so_often_and_one_host_hardly_at_all() {
     let dials = |host: &dyn Fn(u32) -> [u8; 4]| {
         let mut rig = Rig::new();
+        rig.offer(0, Vec::new(), 0);
         for round in 0..100 {
             let named = |nth: u32| {
                 let key = crate::PublicKey(std::array::from_fn(|at| nth.to_le_bytes()[at % 4]));
@@ -168,7 +169,7 @@ fn a_source_can_have_it_dial_only_so_often_and_one_host_hardly_at_all() {
             rig.relay(0, Relay::Referrals { referrals: List(referrals.collect()) });
             let (key, address) = named(24 * round + 23);
             rig.relay(0, Relay::DialBack { key, address });
-            let dialled = rig.dials().into_iter().filter(|&peer| peer >= 3).last();
+            let dialled = rig.dials().into_iter().rfind(|&peer| peer >= 3);
             dialled.into_iter().for_each(|peer| rig.handle(Input::Disconnected(PeerId(peer))));
             rig.run(ms(90));
         }
@@ -187,4 +188,34 @@ fn in_a_private_network_it_tries_other_validators_only_when_no_upstream_is_left(
     (0..3).for_each(|from| rig.handle(Input::Disconnected(PeerId(from))));
     rig.run(ms(8000));
     assert!(!rig.found().is_empty() && rig.found().iter().all(Option::is_none));
+}
+
+#[test]
+fn referrals_that_it_has_not_asked_for_are_not_dialled() {
+    let (mut rig, key) = (Rig::new(), key(PeerId(77)).public());
+    let address = Some(([8, 8, 8, 8], 1).into());
+    let referral = Referral { key, address, stripes: Stripes::ALL, delay_ms: 0, rtt_ms: 0 };
+    for is_asked in [false, true] {
+        rig.relay(0, Relay::Referrals { referrals: List(vec![referral.clone()]) });
+        rig.offer(0, Vec::new(), 0);
+        rig.run(ms(1000));
+        assert_eq!(rig.found().len(), usize::from(is_asked));
+    }
+}
+
+#[test]
+fn a_source_that_drips_misses_blocks_and_its_stripes_go_to_the_others() {
+    let mut rig = Rig::new();
+    for slot in SLOT..SLOT + 3 {
+        let block = Sample::new(slot, 256);
+        rig.handle(News::Slot(slot));
+        assert!(!rig.subscription(2).unseated.part.is_empty());
+        let pushed = [0, 1, 2].map(|from| rig.push(from, &block));
+        rig.give_each(2, &block, &pushed[2][..2]);
+        rig.give_chunks(0, &block, 0..128);
+        rig.give_chunks(1, &block, 128..256);
+        rig.handle(Input::Rebuilt(block.id(), block.verdict()));
+    }
+    rig.run(HOUSEKEEPING);
+    assert_eq!(rig.subscription(2).unseated, Share::default());
 }
