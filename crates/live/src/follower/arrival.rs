@@ -201,12 +201,20 @@ impl Arrival {
             if best == Helper::Proven { MAX_HELPERS } else { (Stripes::ALL - coming).len() as _ };
         helpers.truncate(most.max(1));
         debug!(block = ?self.id, need, expected, helpers = helpers.len(), "a block will come short");
-        let percent = if self.reason == Reason::Live && !is_queued && !self.is_backlog(now) {
-            ASKED_PERCENT
-        } else {
-            100
-        };
-        let each = ((need - expected) * percent).div_ceil(100 * helpers.len() as u32);
+        let is_behind = is_queued || self.is_backlog(now);
+        // In a backlog the link is the limit, and two sources that race for the same chunks would both send their fill.
+        for source in sources.iter_mut().filter(|it| is_behind && now - it.served_at() < STALLED) {
+            let owed = source.asks.get(root).map_or(0, |ask| ask.promise.owed);
+            let counted = self.expected(now, source, horizon_s, is_queued).1;
+            let kept = ((source.pace(now) * horizon_s) as u32).min(need / 2).max(counted).max(1);
+            if owed > kept {
+                source.trim(root, &self.held, kept);
+                expected += kept - counted;
+            }
+        }
+        let percent = if self.reason == Reason::Live && !is_behind { ASKED_PERCENT } else { 100 };
+        let each =
+            (need.saturating_sub(expected).max(1) * percent).div_ceil(100 * helpers.len() as u32);
         let orphans =
             Stripes::ALL - coming - if best == Helper::Proven { own } else { Stripes::NONE };
         for (position, &(.., peer, stripes)) in helpers.iter().enumerate() {

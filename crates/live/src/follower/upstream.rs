@@ -296,6 +296,14 @@ impl Upstream {
         }
     }
 
+    /// Releases it from all but so many of the chunks that it owes of a block.
+    pub fn trim(&mut self, root: Root, held: &Verified, count: u32) {
+        if let Some(ask) = self.asks.get_mut(root).filter(|ask| ask.promise.owed > count) {
+            ask.promise.owed = count;
+            self.repeat(root, held);
+        }
+    }
+
     /// Asks again for what it owes of a block. That is no new promise, and earns it no more time.
     pub fn repeat(&mut self, root: Root, held: &Verified) {
         if let Some(&Ask { id, promise: Promise { stripes, owed: count @ 1.., .. }, .. }) =

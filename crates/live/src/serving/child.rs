@@ -82,12 +82,11 @@ impl Child {
         self.sent.retain(|it| it.id.root != feed.id.root);
         let root = feed.id.root;
         let is_same = |it: &Feed| it.id.root == root;
-        match self.feeds.iter().position(is_same) {
+        let position = self.feeds.iter().position(is_same);
+        position.into_iter().for_each(|at| feed.succeed(&self.feeds[at]));
+        match position {
             _ if feed.owed() == 0 => self.feeds.retain(|it| !is_same(it)),
-            Some(position) => {
-                feed.live_since = self.feeds[position].live_since;
-                self.feeds[position] = feed;
-            }
+            Some(position) => self.feeds[position] = feed,
             None => self.queue(feed, false),
         }
     }

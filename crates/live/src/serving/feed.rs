@@ -137,6 +137,15 @@ impl Feed {
         Some((id, held.get(id)?))
     }
 
+    /// Takes the place of an `earlier` feed. What that has in flight counts towards this one, and is not sent again.
+    pub fn succeed(&mut self, earlier: &Self) {
+        self.live_since = earlier.live_since;
+        self.proofs.add_all(&earlier.proofs);
+        for index in earlier.sent.intersection(&self.unsent).iter().take(self.owed as usize) {
+            self.on_sent(index, Stripes::of_group(self.commitment.layout().group_of(index)));
+        }
+    }
+
     fn on_sent(&mut self, index: u32, stripe: u8) {
         self.first.remove(index);
         self.unsent.remove(index);

@@ -101,6 +101,16 @@ fn a_follower_is_sent_nothing_that_it_holds_and_only_what_it_lacks_of_k() {
     assert_eq!((sent[0], chunks(&sent)), (PieceId::Chunk(21), Vec::from_iter(21..64)));
 }
 
+#[test]
+fn chunks_in_flight_count_towards_a_new_request_and_are_not_sent_twice() {
+    let (block, chunks_of) = (Sample::new(SLOT, 64), |pieces: Vec<_>| chunks(&pieces));
+    let (mut earlier, held) = (asked(&block, &Portion::all()), holding(&block, 0..128));
+    drain(&mut earlier, &holding(&block, 0..30), false);
+    let mut feed = asked(&block, &Portion { count: 15, held: set(0..20), ..*Portion::all() });
+    feed.succeed(&earlier);
+    assert_eq!(chunks_of(drain(&mut feed, &held, true)), Vec::from_iter(30..35));
+}
+
 /// A validator that no other validator answers, and the far end of its link to a follower.
 struct Rig {
     swarm: Live,
