@@ -85,7 +85,10 @@ impl Child {
         let position = self.feeds.iter().position(is_same);
         position.into_iter().for_each(|at| feed.succeed(&self.feeds[at]));
         match position {
-            _ if feed.owed() == 0 => self.feeds.retain(|it| !is_same(it)),
+            _ if feed.owed() == 0 => {
+                self.feeds.retain(|it| !is_same(it));
+                self.retire(feed);
+            }
             Some(position) => self.feeds[position] = feed,
             None => self.queue(feed, false),
         }
@@ -96,6 +99,12 @@ impl Child {
         let is_before =
             |it: &Feed| rank(it) < rank(&feed) || (rank(it) == rank(&feed) && !passes_equals);
         self.feeds.insert(self.feeds.partition_point(is_before), feed);
+    }
+
+    /// Keeps a feed that owes nothing, in case some of what it has sent is lost.
+    fn retire(&mut self, feed: Feed) {
+        self.sent.drain(..self.sent.len().saturating_sub(MAX_SENT - 1));
+        self.sent.push(feed);
     }
 
     pub fn stop(&mut self, root: Root) {
@@ -159,8 +168,8 @@ impl Child {
             feed.moved_at = now;
             let alias = feed.alias;
             if feed.owed() == 0 {
-                self.sent.drain(..self.sent.len().saturating_sub(MAX_SENT - 1));
-                self.sent.push(self.feeds.remove(position));
+                let feed = self.feeds.remove(position);
+                self.retire(feed);
             }
             return Some(Piece { alias, id, hop: Hop::Relay, bytes, hashed: None });
         }
