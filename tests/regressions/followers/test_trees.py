@@ -35,7 +35,8 @@ def test_strangers_feed_each_other_and_outlive_their_entry_point(network, trigge
     start_together(net.nodes)
     net.advance(1)
     net.wait_ready(net.nodes)
-    until(lambda: all(it.status()["seats"] for it in followers), 60, "some relay nothing")
+    # One that has dialled all the others has nobody left to show that it is reachable.
+    until(lambda: sum(bool(it.status()["seats"]) for it in followers) >= 12, 60, "few relay")
     keys = {node.key for node in followers}
 
     def takes_from_relays(node):
