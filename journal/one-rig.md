@@ -31,6 +31,28 @@ Of a sample of 23 cases on 2e02cc78, 21 fail by their own assertion. L15's old s
 
 No launcher could go yet: each still serves a script about a wrong answer or a lost turn.
 
+## The second move
+
+Most scripts of fixed bugs followed, as cases that only the nightly job runs. What remains is what CI runs as scripts, what builds a program of its own (CometBFT and the embedded chains), and what could not be tried yet. Of 16 moved cases on 2e02cc78, all fail by their own assertion.
+
+Nobody had run these scripts on wire 5. Running each once found:
+
+| bug | what happens now | at 9ef0a9f2 |
+|---|---|---|
+| C31 | A node at its limit on threads refuses every publish with `disk_failed`, since each signature starts a thread for the second guard file | passes |
+| M35 | After a cut of 30 s, a follower gets about a third of its backlog in a minute, out of order | passes |
+| M23 | Of a restarted validator's 48 missed blocks, 39 never come. The machine was overloaded | could not set up under that load |
+| O36 | The link to a sentry carries 1.23 times the blocks' bytes, where 1.2 is allowed | 1.19 |
+
+Their cases fail, as their scripts did.
+
+These were restated, because wire 5 withdrew what they asserted:
+
+- **W64, W93, W115, W128, W137, W152 and W157** forbade a joiner, a leaver or its follower to lack a fresh header. It may now lack one, but must name the proposer as `unheard`, and must list the block within seconds.
+- **C98 and C99** gave a reader 12 s to end. A node that cannot judge the slot's header now says *missing* after 12 s, so the cases require that verdict at that time.
+
+C126 `--empty` did not move: its fix never covered an empty directory, and it fails at 9ef0a9f2 too. The checker takes *expired* after a raised retention for a fault, so four cases are excused from that check.
+
 ## Times
 
 With 9ef0a9f2, ten at a time on four busy cores, 115 scripts of these kinds took 5,470 s in all and 1,500 s of CPU. Half of that CPU is L34, with its 70,000 blocks. K4 and one variant of L24 must wait out the default retention, so no run is shorter than eleven minutes. Seven more start over 128 nodes each. The two of those that were timed took 104 and 154 s. CI runs all seven after most other tests.

@@ -5,7 +5,7 @@ No record has wrong bytes, a second signature or a confirmed chunk that was lost
 
 ## The method
 
-There were 41 runs of two to five minutes, with 1,058,106 requests and 1,435 faults. The driver and its checker are not in this repository. [The scripts](../tests/bugs/witnesses) of the four bugs are.
+There were 41 runs of two to five minutes, with 1,058,106 requests and 1,435 faults. The driver and its checker are not in this repository. [The cases](../tests/regressions/delivery/test_capped_links.py) of its bugs are.
 
 - **Chains:** slots by the clock, told slots, rounds with named proposers, up to three proposers in a slot, fast chains, empty blocks, and sets that change, with and without a last slot.
 - **Nodes:** 3 to 14 validators, and two runs of 130 and 132. There were followers, followers of followers, spares, NAT, and a validator with most of the stake.

@@ -6,7 +6,7 @@ import pytest
 
 from regressions.answers.asking import Certified, cut_off, ending
 from regressions.chains import ONE_PROPOSER, denials, paced
-from regressions.steps import by_clock, is_safe_to_wipe, on_hosts, patiently, walk
+from regressions.steps import by_clock, is_safe_to_wipe, on_hosts, patiently, told, walk
 from rig import background, block, happens, in_parallel, require
 
 pytestmark = [pytest.mark.nightly, pytest.mark.seconds(45)]
@@ -235,3 +235,22 @@ def test_expired_sets_do_not_count_against_the_limit(network, trigger, route):
         epoch, data = net.epoch(following, net[:], schedule=[0], last_slot=then - 1), block(100)
         assert happens(lambda: all([it.call("/v1/epochs", epoch) for it in net]), 40), slot
         patiently(lambda: net[0].offer(slot, data, wait="dispersed"))
+
+
+@pytest.mark.bug("C34")
+def test_a_chain_whose_257th_set_was_refused_goes_on(network, trigger):
+    """Each set names its last slot, after which a node must still drop expired sets."""
+    net = network(4, *told(600, 1000), schedule=[0], last_slot=1 if trigger else None).start()
+    net.advance(0)
+    net.wait_ready()
+
+    def is_taken(first):
+        epoch = led_by_first(net, first, net[:]) | ({"last_slot": first + 1} if trigger else {})
+        return all([it.call("/v1/epochs", epoch) for it in net])
+
+    for slot in range(2, 800, 2):
+        if not is_taken(slot):
+            walk(net, range(slot + 20, slot + 3000, 20), pause=0.1)
+            assert is_taken(slot + 2980)
+            break
+        net.advance(slot)
