@@ -35,7 +35,7 @@ Four nodes on loopback pay 1 µs for a datagram in the same code. **So the cost 
 | a turn ends at once if nothing has come and nothing is due | `small-blocks`, 16 | 19.7 against 20.4 ms: within the noise |
 | helpers run on emulated links, as in production | `sixteen` among 6, 40 MB/s | the network thread 8.0 to 7.2 ms a block, for 2.3 ms on the helpers |
 | that, and the tick that grows when CPU is short | `sixteen` among 16 on six cores, 20 MB/s | 912 pairs undelivered to 5, and the median 4.7 to 1.2 s. Not measured apart |
-| helpers stay while the thread runs over 45% of the time, and a turn wakes one | | not measured by itself: six cores cannot load a thread that much |
+| helpers stay while the thread runs over 45% of the time, and a turn wakes one | `sixteen` among 4, 80 MB/s, cores full | with all the above, the busiest thread 0.48 to 0.36 cores, and p99 2.9 to 1.1 s, for 14% more CPU in all |
 
 All together, `small-blocks` took 0.84 to 0.89 of its CPU on emulated links, and 0.91 on the kernel's. `full-links` took 0.96.
 
