@@ -39,6 +39,10 @@ Four nodes on loopback pay 1 µs for a datagram in the same code. **So the cost 
 
 All together, `small-blocks` took 0.84 to 0.89 of its CPU on emulated links, and 0.91 on the kernel's. `full-links` took 0.96.
 
+Release builds on 32 quiet cores, with the scheduler's and the estimator's changes beside them, gave 0.85, 0.96 and 0.95 for `small-blocks`, `full-links` and `tidewater`, and 0.67 for the busiest thread of `sixteen`.
+One of 9ef0a9f2's three runs of `sixteen` collapsed, and none of the new ones. `brief-storm` stayed at 2.00 to 2.02 s.
+**The rate on loopback fell by 8 or 9% at every size,** though the third pair of runs was within 6%. The cause is not known. The worst run of `tidewater` took 11% more CPU than any of 9ef0a9f2's.
+
 ## What did not help
 
 | tried | result |
