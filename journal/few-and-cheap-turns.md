@@ -35,9 +35,13 @@ Four nodes on loopback pay 1 µs for a datagram in the same code. **So the cost 
 | a turn ends at once if nothing has come and nothing is due | `small-blocks`, 16 | 19.7 against 20.4 ms: within the noise |
 | helpers run on emulated links, as in production | `sixteen` among 6, 40 MB/s | the network thread 8.0 to 7.2 ms a block, for 2.3 ms on the helpers |
 | that, and the tick that grows when CPU is short | `sixteen` among 16 on six cores, 20 MB/s | 912 pairs undelivered to 5, and the median 4.7 to 1.2 s. Not measured apart |
-| helpers stay while the thread runs over 45% of the time, and a turn wakes one | | not measured by itself: six cores cannot load a thread that much |
+| helpers stay while the thread runs over 45% of the time, and a turn wakes one | `sixteen` among 4, 80 MB/s, cores full | with all the above, the busiest thread 0.48 to 0.36 cores, and p99 2.9 to 1.1 s, for 14% more CPU in all |
 
 All together, `small-blocks` took 0.84 to 0.89 of its CPU on emulated links, and 0.91 on the kernel's. `full-links` took 0.96.
+
+Release builds on 32 quiet cores, with the scheduler's and the estimator's changes beside them, gave 0.85, 0.96 and 0.95 for `small-blocks`, `full-links` and `tidewater`, and 0.67 for the busiest thread of `sixteen`.
+One of 9ef0a9f2's three runs of `sixteen` collapsed, and none of the new ones. `brief-storm` stayed at 2.00 to 2.02 s.
+**The rate on loopback fell by 8 or 9% at every size,** though the third pair of runs was within 6%. The cause is not known. The worst run of `tidewater` took 11% more CPU than any of 9ef0a9f2's.
 
 ## What did not help
 
