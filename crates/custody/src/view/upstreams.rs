@@ -159,9 +159,12 @@ impl Upstreams {
         if heard.is_empty() || !cx.members.follows_clock() {
             new.aged = new.aged.max(cx.config.retained_for().map_or(Slot::MAX, |_| local.aged));
         }
-        // Nobody can give an archive its old blocks back, so its own clock or chain alone expires none.
-        let alone = if cx.config.extra_heights() > 0 { new.supported } else { local.lasting };
-        new.supported = heard.iter().map(|it| slot_now(it.0, it.1)).max().unwrap_or(alone);
+        let slots = heard.iter().map(|it| slot_now(it.0, it.1));
+        // Nobody can give an archive its old blocks back, so one right upstream is enough to keep them.
+        new.supported = match cx.config.extra_heights() {
+            0 => slots.max().unwrap_or(local.lasting),
+            _ => slots.min().unwrap_or(new.supported),
+        };
         new.proven =
             self.upstreams.iter().filter(|it| !it.is_loop).map(|it| it.proven).min().unwrap_or(0);
         let polls = heard.iter().filter_map(|it| self.upstreams[it.0].poll).chain(new.poll);
