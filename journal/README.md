@@ -40,7 +40,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Strict order in an overload](strict-order-in-an-overload.md), and [a fast chain among twelve](a-fast-chain-among-twelve.md).
 - [What quotas do not replace](what-quotas-do-not-replace.md): nine mechanisms, each removed by itself.
 - [Grants and congestion](grants-and-congestion.md), and [sharing a link with TCP](sharing-with-tcp.md).
-- [Measuring links](measuring-links.md): [with trains](estimator-a.md), which won, or [with a closed loop](estimator-closed-loop.md). [The link controller](the-link-controller.md).
+- [Measuring links](measuring-links.md): [with trains](estimator-a.md), which won, or [with a closed loop](estimator-closed-loop.md). [The link controller](the-link-controller.md). [Capacity apart from pace](capacity-and-pace.md), with TCP, loss and the CPU.
 
 ## Custody and answers
 
