@@ -56,7 +56,9 @@ With all three, four seeds took 1.65, 1.59, 2.20 and 1.12 s, against 1.71, 1.61,
 ## What remains
 
 `spell.rs`, `doubt`, `review_cap` and `REACHING_GAIN` are gone. `Grants::reach` stays: it lifts a downlink that is believed at a fiftieth within one block, and deleting it was not tried.
-A cut from a mere guess does not expire, since the link has shown no rate to return to. Rates for single paths are still only the receiver's limits on thin paths.
+A cut from a mere guess does not expire, since the link has shown no rate to return to. That is what is left of M38.
+Taking a measured uplink as a sign of a faster downlink mended one such seed. It was dropped, since it would give slow downlinks behind fq_codel the bursts that take a proposer past its cap.
+ Rates for single paths are still only the receiver's limits on thin paths.
 
 ## The CPU
 
@@ -64,6 +66,9 @@ The node reports the greatest of three shares of time: in the network thread's t
 
 Only the claim is limited, and not the pace, or every burst would lose a quarter of a core. The load is averaged over a slot for the same reason. A light load sets no limit, since it is mostly fixed costs.
 On a host that is busy with other work the load is high at any traffic, so no limit is under 40 Mbps, and traffic under 20 Mbps sets none.
+
+Six real validators on four busy cores each offered 3 MB every 400 ms, and heeded the advice. They got 21 MB/s at a p99 of 0.27 s. Before, they were advised all 45 MB/s, and 5 of 120 blocks missed their slots.
+That is one run each, with other savings of CPU in between. The most that those cores carry was not measured, nor was a cgroup's quota. With slots of 100 ms on starved cores, the cost for each block held the claim at its floor.
 
 ## DSCP
 
