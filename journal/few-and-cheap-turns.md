@@ -2,7 +2,7 @@
 
 **The problem.** At 9ef0a9f2 a node took 2.5 to 3.4 times the CPU of [a bare one](../bench/cpu/README.md) that does all the work on the bytes, and 7 times at 100 kB.
 The goal was 0.6 of that in `full-links`, 0.65 in `tidewater` and 0.5 in `small-blocks`. The plan was to make a proof and its chunks one unit from socket to socket, and to wake less often.
-**The goals are not met, and the plan's main step gains nothing.** [Performance](../docs/performance.md#cpu) has the ratios.
+**The goals are not met, and the plan's main step gains nothing.** [Release builds](#release-builds) took 0.85 to 0.96.
 
 Unless a row says otherwise, figures are single runs of development builds, on six cores of a busy nested virtual machine (EPYC).
 Like runs differ by a tenth there. Runs that overlap in time agree better than runs that alternate, so most comparisons are of those.
@@ -39,9 +39,38 @@ Four nodes on loopback pay 1 µs for a datagram in the same code. **So the cost 
 
 All together, `small-blocks` took 0.84 to 0.89 of its CPU on emulated links, and 0.91 on the kernel's. `full-links` took 0.96.
 
-Release builds on 32 quiet cores, with the scheduler's and the estimator's changes beside them, gave 0.85, 0.96 and 0.95 for `small-blocks`, `full-links` and `tidewater`, and 0.67 for the busiest thread of `sixteen`.
-One of 9ef0a9f2's three runs of `sixteen` collapsed, and none of the new ones. `brief-storm` stayed at 2.00 to 2.02 s.
-**The rate on loopback fell by 8 or 9% at every size,** though the third pair of runs was within 6%. The cause is not known. The worst run of `tidewater` took 11% more CPU than any of 9ef0a9f2's.
+## Release builds
+
+97ba9d5c has the changes above. **It also has a new scheduler, estimator and overlay, which were not yet on the main branch,** so these figures are not of this entry's changes alone.
+
+Release builds of 9ef0a9f2 and 97ba9d5c took turns on a 32-core EPYC virtual machine (AVX2), with emulated links and data in memory. A cell has three runs in order, and a ratio is of their medians. **No target is met.**
+
+    bench/cpu/cost.py target/release/swell scenarios/load/full-links.toml --validators 32 --slots 120 --data /dev/shm
+
+| | validators; slots | 9ef0a9f2 | 97ba9d5c | ratio | target | bare node |
+|---|--:|---|---|--:|--:|--:|
+| `full-links`, CPU-ms a node and block | 32; 120 | 22.4, 21.2, 21.3 | 21.4, 20.5, 20.4 | **0.96** | 0.6 | 8.5 |
+| `tidewater`, likewise | 32; 3 | 246, 245, 241 | 272, 226, 232 | **0.95** | 0.65 | 118 |
+| `small-blocks`, likewise | 100; 25 | 19.2, 20.2, 19.8 | 18.3, 16.8, 16.5 | **0.85** | 0.5 | 4.1 |
+| `sixteen`, cores of a node's busiest thread | 16; 30 | 0.63, 0.57, 0.56 | 0.38, 0.38, 0.38 | **0.67** | 0.5 | |
+| `sixteen`, CPU-ms a node and block | | 16.5, 13.8, 13.5 | 14.6, 14.4, 14.4 | 1.04 | | |
+| Gbit/s among four on loopback, blocks of 16 MB | | 2.91, 2.77, 2.94 | 2.67, 2.67, 2.97 | **0.92** | 1.3 | |
+| of 1 MB | | 0.85, 0.77, 0.83 | 0.72, 0.76, 0.83 | **0.91** | 1.5 | |
+| of 100 kB | | 0.151, 0.148, 0.163 | 0.131, 0.138, 0.153 | **0.91** | 2 | |
+
+| p99 in the same runs | 9ef0a9f2 | 97ba9d5c |
+|---|---|---|
+| `full-links` | 0.351, 0.351, 0.352 | 0.354, 0.353, 0.358 |
+| `tidewater` | 1.70, 1.69, 1.70 | 1.74, 1.70, 1.73 |
+| `small-blocks` | 0.146, 0.150, 0.150 | 0.155, 0.155, 0.151 |
+| `sixteen` | 6.14, 0.328, 0.320 | 0.338, 0.318, 0.327 |
+| `brief-storm`, 100 validators and 3 slots; its limit is 1.98 | 2.009, 2.027, 2.019 | **2.021, 2.009, 2.001** |
+
+The networks of one run started together and published one after another, so each ran beside idle ones, after a warm-up of 22 to 79 s.
+The bare node's figures are single runs on a busier machine. Part of the gain in `small-blocks` and `sixteen` is the emulated link's: 9ef0a9f2 wakes twice for a lone packet there, and starts no packet threads.
+
+**The rate on loopback fell by 8 or 9% at every size,** though the third pair of runs was within 6%. The cause is not known.
+Without those other parts, development builds on six busy cores gave 1.04 and 1.07 at 1 MB, and 0.90 in one pair at 100 kB. So at 100 kB it may be this entry's changes, or the feed's.
 
 ## What did not help
 
