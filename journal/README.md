@@ -37,6 +37,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Short blocks under load](short-blocks-under-load.md): near entries, substitutes, and where the last pairs lose their time.
 - [Overload](overload.md): a healed partition, a burst, refusals and a colluding third.
 - [Late blocks under load, traced](late-blocks-under-load.md): starvation, lone holders, returning nodes and earlier refusals.
+- [Earliest deadline first](earliest-deadline-first.md): one order for all transfers, debts, and a downlink that is too slow.
 - [Strict order in an overload](strict-order-in-an-overload.md), and [a fast chain among twelve](a-fast-chain-among-twelve.md).
 - [What quotas do not replace](what-quotas-do-not-replace.md): nine mechanisms, each removed by itself.
 - [Grants and congestion](grants-and-congestion.md), and [sharing a link with TCP](sharing-with-tcp.md).
