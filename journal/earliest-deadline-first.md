@@ -1,6 +1,6 @@
 # Earliest deadline first
 
-Figures are simulated p99s in seconds, on one seed, unless they say otherwise. A second figure after a semicolon is the slowest pair.
+Figures are simulated p99s in seconds, from builds that were made along the way, on one seed, unless they say otherwise. A second figure after a semicolon is the slowest pair.
 
 ## The problem
 
@@ -14,12 +14,12 @@ The tiers, the turns, the promotion, `needs_link`, the wait for an overlap, `ite
 
 | | before | after | which change |
 |---|--:|--:|---|
-| `items-ahead-on-busy-links` | 4.2; 7.1 | 0.83; 0.85 | items have a deadline and a quota. The download falls from 1.60 to 1.26 |
-| `a-giant-among-small-blocks` | 1.91; 2.22 | 1.65; 1.81 | the horizon for blocks with a quota, and the two faults below |
+| `items-ahead-on-busy-links` | 4.2; 7.1 | 0.83; 0.85 | items have a deadline and a quota. The download falls from 1.60 to 1.26. Fresh seeds: 0.83 and 0.77 |
+| `a-giant-among-small-blocks` | 1.91; 2.22 | 1.65; 1.81 | the horizon for blocks with a quota, and the two faults below. Two fresh seeds have slowest pairs of 2.02 and 2.12, and miss the 2.0 |
 | long blocks at a slow minority (M40) | 14.5; 20.8 | 8.0; 10.7 | debts in place of a class. Arrival order gives a slowest pair of 7.7 |
 | a block beside two contested ones | 3.43; 3.89 | 2.36; 2.40 | the horizon for blocks with a quota. Without it: 3.24 |
 | a live block while 20 old ones are fetched (M47) | slowest 4.5 | slowest 1.9 | the budget, below |
-| `four-uneven-proposers` | 1.63; 3.74 | 1.37; 2.35 | debts. It misses its 1.3; 2.1 |
+| `four-uneven-proposers` | 1.63; 3.74 | 1.47; 2.43 | debts. It misses its 1.3; 2.1 |
 | a real downlink at 80% of the load | 35 blocks of 120 | 86, of the 96 that fit | leaving out whole blocks |
 
 ## Hops
@@ -63,13 +63,17 @@ A lone proposer no longer queues behind itself. That made the short block after 
 | keeping k chunks of the allowance back until seeds are acknowledged | `after-a-brown-out` 6.5 to 4.0, but its slowest pair stayed at 6.5. A stream on full links went from 1.23 to 1.35, and a block of 1 MB could not send k before its first acknowledgement |
 | the same only while the uplink has a queue of 100 ms | no gain |
 | giving old blocks only their least rate while a live one is over 1 s old | no gain on five seeds |
+| granting a lane that holds up its block twice its share, in a backlog | no gain on six seeds |
+| for blocks that travel whole, replacing an entry that does not acknowledge, and not waiting for a provider that does not answer | `whole-slots` stayed at 0.49 s for a slot.  |
 | asking for exactly the deficit of a short block in a backlog | it met the rounding above |
 
 In the brown-out, a proposer's link falls to a twentieth just as it publishes. All its seeds leave in 0.2 s, and a twentieth arrive. No rule that sends k chunks at once leaves enough of the cap for a second try with its proofs.
 
-A block that travels whole now replaces an entry that does not acknowledge it, and skips its wait if its provider does not answer. WHOLE
-
 ## What is left
+
+After a healed partition on links of 2 Mbps, the slowest live block takes 1.8 to 2.3 s on five seeds, where it took 1.9 to 2.4. So that case is not mended, and its test fails on its own seed, with 2.05 s.
+With this change alone it passed, at 1.88 s. The new estimator raises the median on such links from 0.86 to 0.95 s, with no fault at all.
+`restarts-on-busy-links` keeps its limits for live blocks, and missed the 12 s on one fresh seed of two. Unused items cost an honest block 0.1 s more than they did. `a-quarter-gigabyte` was not run.
 
 Old blocks still have a budget and a line of their own at the receiver, and no deadline at their senders. A recipe that names parity still has the older limit, with More.
 Every live block has a fetcher, so a tick still costs more in a backlog. The last resort of a live block is still a timer of 0.6 to 1.5 s.

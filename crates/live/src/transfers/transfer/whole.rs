@@ -40,10 +40,6 @@ const FIRST_WAIT: Duration = Duration::from_millis(100);
 const WAIT_PER_BLOCK_TIME: u32 = 4;
 /// An entry has this long for three hops, a sync and the receipts' way back.
 const ENTRY_TIME: Duration = Duration::from_millis(400);
-/// An entry acknowledges the block within this long, beside the round trip.
-const ACK_TIME: Duration = Duration::from_millis(70);
-/// Silent entries are replaced while fewer than this have been tried, which leaves the cap room for one more.
-const PAID_ENTRIES: u32 = 2;
 /// The proposer tries entries in so many rounds. Each round has one entry more than the last.
 const ENTRY_ROUNDS: usize = 3;
 /// The block's chunks are asked for by name once there has been nobody to ask for this long, or at this age.
@@ -84,8 +80,6 @@ pub(super) struct Entries {
     tried: IndexSet,
     rounds: usize,
     due_at: Time,
-    /// The latest entry, and when it was sent the block, until it is heard from.
-    unheard: Option<(PeerId, Time)>,
     /// The peers that have sent receipts.
     signers: IndexSet,
 }
@@ -110,31 +104,18 @@ impl Transfer {
 
     /// Sends this node's block to more entries, if that is due.
     pub fn try_entries(&mut self, cx: &mut Cx, env: &Env) {
-        let links = &env.peers.links;
-        let State::PublishingWhole(entries) = &mut self.state else { return };
-        let heard_at = |peer| links.get(peer).map_or(Time::ZERO, |link| link.heard_at());
-        let rtt = |peer| links.rtt(peer).unwrap_or_default();
-        entries.unheard.take_if(|&mut (peer, sent_at)| heard_at(peer) > sent_at + rtt(peer) / 2);
-        // An entry that has not even acknowledged the block is replaced without waiting for receipts.
-        let is_silent = entries.unheard.is_some_and(|(peer, sent_at)| {
-            cx.now - sent_at > rtt(peer) + ACK_TIME + env.peers.capacity.uplink_delay()
-        }) && entries.tried.len() < PAID_ENTRIES
-            && self.lag.is_zero();
-        let is_round = cx.now >= entries.due_at;
-        let is_due = !entries.is_over() && (is_round || is_silent);
+        let is_due = matches!(&self.state, State::PublishingWhole(it) if !it.is_over() && cx.now >= it.due_at);
         let Some(epoch) = self.epoch().filter(|_| is_due).cloned() else { return };
         let (lane, wait) = (self.pushing_lane(&epoch), ENTRY_TIME + self.extra_wait(env));
         let copied_bytes =
             self.held.layout().block_bytes() as f64 * epoch.lanes().members(lane).len() as f64;
         let State::PublishingWhole(entries) = &mut self.state else { return };
-        let contacts = env.overlays.of(&epoch).contacts();
+        let (contacts, links) = (env.overlays.of(&epoch).contacts(), &env.peers.links);
         let mut peers = Vec::from_iter(contacts.all_live(links));
         if 2 * entries.signers.len() as usize > peers.len() {
             return entries.end();
         }
-        for peer in
-            entries.tried.iter().filter(|_| is_round && entries.signers.is_subset(&entries.tried))
-        {
+        for peer in entries.tried.iter().filter(|_| entries.signers.is_subset(&entries.tried)) {
             cx.raise(Signal::Service(PeerId(peer), Service::Late));
         }
         peers.retain(|peer| !entries.tried.contains(peer.0) && !entries.signers.contains(peer.0));
@@ -142,15 +123,14 @@ impl Transfer {
         peers.sort_by_cached_key(|&peer| {
             let is_doubted = !links.answers(peer) || env.peers.scores.is_avoided(cx.now, peer);
             // Liars can be the nearest, so later entries are drawn by lot.
-            let delay = (entries.rounds == 0 || !is_round).then(|| {
+            let delay = (entries.rounds == 0).then(|| {
                 let uplink = contacts.uplink(peer).min(contacts.cost().mean_uplink).max(1.0);
                 links.rtt(peer).unwrap_or(Duration::MAX) / 2 + seconds(copied_bytes / uplink)
             });
             (epoch.lanes().lane_of(peer) != Some(lane), is_doubted, delay)
         });
-        peers.truncate(if is_round { entries.rounds + 1 } else { 1 });
-        entries.rounds += usize::from(is_round && !peers.is_empty());
-        entries.unheard = peers.first().filter(|_| entries.rounds == 1).map(|&peer| (peer, cx.now));
+        peers.truncate(entries.rounds + 1);
+        entries.rounds += usize::from(!peers.is_empty());
         entries.due_at = cx.now + wait;
         entries.tried.add_all(&peers.iter().map(|peer| peer.0).collect());
         peers.into_iter().for_each(|peer| self.send_whole(cx, peer));
@@ -179,15 +159,6 @@ impl Transfer {
                 .is_some_and(|it| it.lanes().lane_of(peer) == Some(self.pushing_lane(it)))
     }
 
-    /// True if the block would come from a provider that does not answer.
-    fn lacks_pusher(&self, env: &Env) -> bool {
-        self.epoch().is_some_and(|epoch| {
-            let (overlay, lane) = (env.overlays.of(epoch), self.pushing_lane(epoch));
-            overlay.contacts().my_lane() != Some(lane)
-                && overlay.provider(lane).is_none_or(|peer| !env.peers.links.answers(peer))
-        })
-    }
-
     fn extra_wait(&self, env: &Env) -> Duration {
         WAIT_PER_BLOCK_TIME * time_at(self, pace(env)) + self.lag
     }
@@ -209,15 +180,13 @@ impl Transfer {
             return false;
         }
         let (id, extra_wait) = (self.id(), self.extra_wait(env));
-        let is_full = !is_clear(&env.peers.capacity);
-        let is_unserved = self.lacks_pusher(env);
         let (started_at, peers) = (self.started_at, env.peers);
         let Some(whole) = &mut self.whole else { return false };
         // A full downlink buys no second copy of a block that is coming.
-        let gained_at = if is_full { self.gained_at } else { Time::ZERO };
+        let gained_at = if is_clear(&peers.capacity) { Time::ZERO } else { self.gained_at };
         let since = whole.waiting_since.unwrap_or(started_at).max(gained_at);
         let waited = (cx.now - since).saturating_sub(extra_wait);
-        if waited > FIRST_WAIT * (1 << whole.rounds) || (is_unserved && whole.rounds == 0) {
+        if waited > FIRST_WAIT * (1 << whole.rounds) {
             let unasked = whole.announcers.iter().map(PeerId);
             let mut unasked = Vec::from_iter(unasked.filter(|peer| {
                 !whole.asked.contains_key(peer) && !whole.segments.contains_key(peer)
