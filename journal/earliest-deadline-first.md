@@ -44,6 +44,9 @@ and its timers then fetch it twice. A horizon comes a round trip after the heade
 The two columns conflict. The first slot of that flood has two blocks of 4.3 shares, and so has the worst slot of the four honest proposers. One test allows the next slot's blocks no wait, and the other needs them to wait.
 We kept the defence. With every block in debt, as before links are measured, debts made 0.39 s into 3.2, so they count only while most blocks have none.
 
+A new debt at first postponed its proposer's earlier blocks by as much. A flood's first blocks then missed the 12 s in `a-third-floods`, in 7 gets of 6,593. They now only stay from falling due, and that scenario holds.
+The flood above then takes 0.62 s, which is close to the half as much again that its test allows.
+
 A lone proposer no longer queues behind itself. That made the short block after its own giant wait 1.2 s longer. Its blocks are passed only if together they would make the next one late.
 
 ## The receiver
@@ -74,6 +77,7 @@ In the brown-out, a proposer's link falls to a twentieth just as it publishes. A
 After a healed partition on links of 2 Mbps, the slowest live block takes 1.8 to 2.3 s on five seeds, where it took 1.9 to 2.4. So that case is not mended, and its test fails on its own seed, with 2.05 s.
 With this change alone it passed, at 1.88 s. The new estimator raises the median on such links from 0.86 to 0.95 s, with no fault at all.
 `restarts-on-busy-links` keeps its limits for live blocks, and missed the 12 s on one fresh seed of two. Unused items cost an honest block 0.1 s more than they did. `a-quarter-gigabyte` was not run.
+`attacks/found-unasked-relays` had one block of 4.3 s with this change, the new estimator and earned weights together. That is not traced.
 
 Old blocks still have a budget and a line of their own at the receiver, and no deadline at their senders. A recipe that names parity still has the older limit, with More.
 Every live block has a fetcher, so a tick still costs more in a backlog. The last resort of a live block is still a timer of 0.6 to 1.5 s.

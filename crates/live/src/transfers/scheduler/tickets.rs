@@ -14,6 +14,8 @@ use crate::{BlockId, Time};
 const MOST_USED: f64 = 1.5;
 /// A block that lacks no more than one part in so many is not passed.
 const LAST_PART: u32 = 8;
+/// A new debt keeps its proposer's earlier transfers from falling due for so many slots.
+const KEPT_SLOTS: u32 = 4;
 
 impl Transfers {
     /// A slot has begun, and what came ahead of it joins the queue. So it has gained nothing.
@@ -52,12 +54,14 @@ impl Transfers {
             self.shares.on_block(now, (id, WIRE_COST * bytes), rates, members);
         self.postponed.count(now, WIRE_COST * bytes, !debt.is_zero(), members);
         if !debt.is_zero() {
-            // A proposer's debt postpones all of its long transfers that still wait.
+            // While a proposer runs up debts, its earlier long transfers do not fall due. They stay ahead of later ones.
+            let not_before = now + members.slot_duration() * KEPT_SLOTS;
             let is_earlier = |it: &Transfer| {
                 it.id().proposer == id.proposer && it.ticket().is_some_and(Ticket::is_in_debt)
             };
-            self.memory
-                .change_where(is_earlier, |it| it.change_ticket(|it| it.debt = it.debt.max(debt)));
+            self.memory.change_where(is_earlier, |it| {
+                it.change_ticket(|it| it.debt = it.debt.max(debt.min(not_before - it.due_at)))
+            });
         }
         let ticket = Ticket {
             due_at,
