@@ -17,7 +17,7 @@ The tiers, the turns, the promotion, `needs_link`, the wait for an overlap, `ite
 | `items-ahead-on-busy-links` | 4.2; 7.1 | 0.83; 0.85 | items have a deadline and a quota. The download falls from 1.60 to 1.26. Fresh seeds: 0.83 and 0.77 |
 | `a-giant-among-small-blocks` | 1.91; 2.22 | 1.65; 1.81 | the horizon for blocks with a quota, and the two faults below. Two fresh seeds have slowest pairs of 2.02 and 2.12, and miss the 2.0 |
 | long blocks at a slow minority (M40) | 14.5; 20.8 | 8.0; 10.7 | debts in place of a class. Arrival order gives a slowest pair of 7.7 |
-| a block beside two contested ones | 3.43; 3.89 | 2.36; 2.40 | the horizon for blocks with a quota. Without it: 3.24 |
+| a block beside two contested ones | 3.43; 3.89 | 2.36; 2.40 | the horizon for blocks with a quota. Without it: 3.24. Four other seeds of five hold, and one takes 2.81 |
 | a live block while 20 old ones are fetched (M47) | slowest 4.5 | slowest 1.9 | the budget, below |
 | `four-uneven-proposers` | 1.63; 3.74 | 1.47; 2.43 | debts. It misses its 1.3; 2.1 |
 | a real downlink at 80% of the load | 35 blocks of 120 | 86, of the 96 that fit | leaving out whole blocks |
@@ -74,7 +74,7 @@ In the brown-out, a proposer's link falls to a twentieth just as it publishes. A
 
 ## What is left
 
-After a healed partition on links of 2 Mbps, the slowest live block takes 1.8 to 2.3 s on five seeds, where it took 1.9 to 2.4. So that case is not mended, and its test fails on its own seed, with 2.05 s.
+After a healed partition on links of 2 Mbps, the slowest live block takes 1.8 to 2.3 s on five seeds, where it took 1.9 to 2.4. So that case is not mended, and its test fails on its own seed, with 2.05 to 2.49 s in the last builds.
 With this change alone it passed, at 1.88 s. The new estimator raises the median on such links from 0.86 to 0.95 s, with no fault at all.
 `restarts-on-busy-links` keeps its limits for live blocks, and missed the 12 s on one fresh seed of two. Unused items cost an honest block 0.1 s more than they did. `a-quarter-gigabyte` was not run.
 `attacks/found-unasked-relays` had one block of 4.3 s with this change, the new estimator and earned weights together. That is not traced.
