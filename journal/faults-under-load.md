@@ -56,3 +56,48 @@ Seeds 2, 3 and 23 show such estimates while their blocks are late, so that is th
 - `a_verdict_never_goes_back` took a block for retained because its bytes were published again *later*. A later slot now counts once that process has shown its header.
 - A stopping node's `/readyz` says `stopped`, and needs no `reason`.
 - Seed 13 first killed a clone that was still starting, and blamed the clone. A clone now draws faults only once it runs.
+
+## The feed, archives, moves and packs
+
+[A second test](../tests/random/test_feeds_under_faults.py) has 4 to 6 validators, up to three proposers in a slot, and blocks of 0 bytes to 3 MB. Three followers trust their upstreams, and one is an archive. The stakes change every 40 slots.
+Two readers follow each node's feed by cursor, through kills, wipes, restores, drains, damaged pages, moves, and absences of over a retention. Every third seed starts from 9ef0a9f2's directories. The machine's load was 100 to 400 on 32 cores.
+
+| build | test | seeds | result |
+|---|---|---|---|
+| 6eac706d, with the new estimator and scheduler | feeds | 200 to 206, 208, 209, 212, 213 | six have holes: the third find below. Seeds 200 to 202 and 204 met faults of the test |
+| 6eac706d | the first test | 300 to 303 | three pass. 301 has five late calls |
+| 075217dd, without those, and with the mends | feeds | 205 to 210 | five pass. 209 has four late calls |
+| 075217dd | the first test | 304, 306 | one passes. 306 has ten late calls |
+
+In each of the three runs with late calls, those span one stall of 3.7 to 4.9 s, in which no call to any node began or ended. No control run shows whether the machine or the test's own process stalled.
+
+On 075217dd the feed's runs had 265 faults. Readers got 119,317 blocks, 8,356 of them late, and 142 refusals of a cursor. None was wrong, repeated or out of order, and no refusal lacked a cause. Audits found no hole, and no key signed twice in 6,329 turns.
+
+### Finds
+
+Only the third came from a random run. The others came from asking what an archive or a reader would do in a case that the manual promises.
+
+| find | state |
+|---|---|
+| An archive whose clock was 30 days ahead deleted, within 6 s, every block that only it had. The guard by running time covered only the network's retention | Mended. The first mend still believed the fastest upstream, so one upstream with the same wrong clock was enough. It now goes by the slowest that it hears |
+| A drain called an archive with sole copies safe to wipe | Mended: it is refused |
+| A new disk's feed named its oldest slot, and then said nothing of blocks that expired while it caught up. That is a reader's very path after `cursor_unknown` | Mended: they are an outage |
+| A block that every holder has lost holds up the feed until it expires | [Open](../docs/known-issues.md#the-feed) |
+| A follower whose upstreams have all left the set is ready, and gets no blocks. It was so before the push of blocks, too | [Open](../docs/known-issues.md#followers) |
+| A follower does not find a relay that moves together with its own upstreams | Open |
+
+### What held
+
+These ran once each, on 6eac706d.
+
+- A validator, a follower and an archive report an outage after a kill, a pause, a cut or a full disk. The first two were also restored from an old backup.
+- Each of the 40 pages of a segment with twelve short blocks was destroyed in turn, at a node with no peer. No block was lost.
+- A trusting follower that had missed 15 sets, or was wiped, got the retained blocks.
+- Of 14 public followers, three were wiped and two paused, and an upstream died. All gave all 36 blocks in order.
+- A validator and a follower with a downlink of 60% of the load had every block 15 s after the chain stopped.
+- About 45 bad or extreme values for the feed, `--keep-slots`, `--advertise` and `--dscp` got a clear refusal, or worked.
+- After 5 s of 40% loss, the advice fell from 5,625 kB to 1,339, and was 2,592 after 30 s. It used to fall to 169.
+
+The test itself had to learn that an empty body is a block, that a set must repeat `proposers_per_slot`, and that a node need not verify by a set that had expired before it started.
+
+**Not exercised:** liars, power loss, joiners and leavers under random faults, spares beside the feed's faults, sets over 128, the 2 s, and the upload cap.

@@ -100,3 +100,16 @@ def test_an_archive_with_a_sole_copy_is_not_safe_to_wipe(network):
     archive, *_ = archive_with_a_sole_copy(network)
     archive.begin_drain()
     assert not happens(lambda: (archive.drain_status().json or {}).get("safe_to_wipe"), 3)
+
+
+@pytest.mark.loss
+@pytest.mark.seconds(30)
+def test_an_archive_keeps_its_blocks_if_one_upstream_shares_its_wrong_clock(network, trigger):
+    archive, slot, data = archive_with_a_sole_copy(network)
+    root, upstream = feed(archive)[1]["root"], archive.network[1]
+    upstream.clock.skew(30 * 86_400 * trigger)
+    archive.clock.skew(30 * 86_400)
+    happens(lambda: archive.custody(root) == 0, 14)
+    upstream.clock.skew(0)
+    archive.clock.skew(0)
+    assert archive.wait_ready().get(root, slot=slot) == data
