@@ -121,13 +121,14 @@ impl Facts<'_> {
 
     /// True if the signing rule makes a block's proposer give up its slot. By the clock, its earlier process could
     /// have signed that slot, and its disk is not the one that it had, or a witness may be silent after a crash.
+    /// If the chain tells the slots, it takes both: another disk, and a validator that is down.
     /// Two proposers keep their turns: one that starts in slot 0 before its key has signed, and a set's only
     /// validator that has never had peers. Silence is no excuse while over a third of the stake is down.
     fn is_lost_to_restart(&self, block: usize) -> bool {
         let (plan, planned) = (self.plan, &self.plan.blocks[block]);
         let (life, start_s) = (&self.lives[planned.proposer], self.publishes[block].start_s);
         let restart_s = life.last_start_s(start_s);
-        if plan.node.slots != Slots::Clock || restart_s.is_infinite() {
+        if plan.node.slots == Slots::Rounds || restart_s.is_infinite() {
             return false;
         }
         let ahead_ms = life.during(restart_s, restart_s).map(|it| it.clock_ahead_ms).max();
@@ -152,13 +153,15 @@ impl Facts<'_> {
         let down = members.iter().filter(|&&v| !self.lives[v].live(start_s, start_s));
         let has_stopped = members.len() <= swell_protocol::quorum::SMALL_SET
             && self.follows_clean_stop(planned.proposer, restart_s);
-        let lacks_witness = !has_stopped
-            && !members.iter().all(answers)
-            && 3 * down.map(stake).sum::<u128>() <= members.iter().map(stake).sum::<u128>();
-        earliest.as_secs_f64() <= shown_s
-            && (life.damage.contains(&restart_s) || lacks_witness)
-            && !is_launch
-            && !is_alone
+        let are_few_down =
+            3 * down.clone().map(stake).sum::<u128>() <= members.iter().map(stake).sum::<u128>();
+        let lacks_witness = !has_stopped && !members.iter().all(answers) && are_few_down;
+        let has_other_disk = life.damage.contains(&restart_s);
+        let may_have_signed = match plan.node.slots {
+            Slots::Clock => has_other_disk || lacks_witness,
+            _ => has_other_disk && down.count() > 0 && are_few_down,
+        };
+        earliest.as_secs_f64() <= shown_s && may_have_signed && !is_launch && !is_alone
     }
 
     /// True if a validator's last process before this start stopped cleanly, after the slots of its own start had passed.
