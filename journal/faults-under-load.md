@@ -67,7 +67,7 @@ Two readers follow each node's feed by cursor, through kills, wipes, restores, d
 | 6eac706d, with the new estimator and scheduler | feeds | 200 to 206, 208, 209, 212, 213 | six have holes: the third find below. Seeds 200 to 202 and 204 met faults of the test |
 | 6eac706d | the first test | 300 to 303 | three pass. 301 has five late calls |
 | 075217dd, without those, and with the mends | feeds | 205 to 210 | five pass. 209 has four late calls |
-| 075217dd | the first test | 304, 306 | one passes. 306 has ten late calls |
+| 075217dd | the first test | 304 to 306 | two pass. 306 has ten late calls |
 
 In each of the three runs with late calls, those span one stall of 3.7 to 4.9 s, in which no call to any node began or ended. No control run shows whether the machine or the test's own process stalled.
 
