@@ -33,7 +33,7 @@ No launcher could go yet: each still serves a script about a wrong answer or a l
 
 ## The second move
 
-Most scripts of fixed bugs followed, as cases that only the nightly job runs. What remains is what CI runs as scripts, what builds a program of its own (CometBFT and the embedded chains), and what could not be tried yet. Of 16 moved cases on 2e02cc78, all fail by their own assertion.
+Most scripts of fixed bugs followed, as cases that only the nightly job runs. What remains is what CI runs as scripts, what builds a program of its own (CometBFT and the embedded chains), and six scripts with over 128 nodes, whose cases could not be tried yet. Of 16 moved cases on 2e02cc78, all fail by their own assertion.
 
 Nobody had run these scripts on wire 5. Running each once found:
 

@@ -8,7 +8,7 @@
 
 **Fix.** The liar also sends claims, terms, releases, passed turns, notes on sets, coverage and letters. The fuzzer builds a control message of any kind from keys, roots, headers and slots.
 
-**Test.** `tests/bugs/peers/a_liars_random_words_stop_a_node_or_its_turns.py`, with slots by the clock. It found no abort, wrong answer or ban of an honest peer.
+**Test.** `tests/run --bug X17`, with slots by the clock. It found no abort, wrong answer or ban of an honest peer.
 The liar did delay a restarted node's readiness by up to 47 s, which is within the minute that a slow lister is given.
 
 **Cost.** Nothing in the product.
