@@ -171,7 +171,7 @@ impl Grants {
 
     /// The delay that most paths show, unless several are spared. It is then in front of the others' uplinks,
     /// and their senders must hear of it.
-    pub fn queue(&self) -> Duration {
+    pub fn own_queue(&self) -> Duration {
         self.own_queue
     }
 

@@ -163,7 +163,7 @@ impl Capacity {
 
     pub fn intake(&self, now: Time, peer: PeerId) -> Intake {
         let grant = self.grants.grant(now, peer, self.downlink_offer()) * self.ceiling.scale(now);
-        Intake { grant, own_queue: self.grants.queue() }
+        Intake { grant, own_queue: self.grants.own_queue() }
     }
 
     /// When [`tick`](Self::tick) next has a train to read.
