@@ -98,6 +98,8 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 
 ## How we know
 
+- [Two failures in CI](two-failures-in-ci.md) that left no message.
+- [A redesign that waits for its simulations](a-redesign-that-waits.md), and where it is kept.
 - [One rig and one checker](one-rig.md) for the tests on real processes.
 - [Faults under load, checked against each promise](faults-under-load.md).
 - [The tests that changed with wire version 5](changed-tests-of-wire-5.md): a verdict on each, and which got weaker.

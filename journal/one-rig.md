@@ -44,7 +44,7 @@ Nobody had run these scripts on wire 5. Running each once found:
 | M23 | Of a restarted validator's 48 missed blocks, 39 never come. The machine was overloaded | could not set up under that load |
 | O36 | The link to a sentry carries 1.23 times the blocks' bytes, where 1.2 is allowed | 1.19 |
 
-Their cases fail, as their scripts did.
+C31 is mended: with no thread to spare, the two guard files are written in turn. The other cases fail, as their scripts did.
 
 These were restated, because wire 5 withdrew what they asserted:
 

@@ -1,0 +1,22 @@
+# Two failures in CI that left no message
+
+At 6f54d6ec the jobs `conformance` and `histories` failed once. The reader of that run was shown only the log's end, which had the table of jobs and four lines of a traceback. `.ci/run` now prints the failing jobs' messages last.
+
+## Conformance
+
+A trial did not finish. The job ended 285 s after the build, and a trial's limit is 280 s, so it probably timed out.
+
+- Eight quick runs and eighteen of the trial `signing` passed, at a load of 50 to 400.
+- `signing` takes 75 s, and has a slow mode. It wipes all nodes but one, and if that one is killed before it has saved the block, the block is lost. Each later restart then waits 12 to 25 s for it before the node is ready.
+- We forced that with a larger block and no get before the kill. Two runs of six took 136 and 148 s. None came near 280 s.
+
+Our guess is that mode together with slow syncs, since the job ran beside the largest builds. It now waits for them, as the histories do. No limit was changed, and the cause is not proven.
+
+## Histories
+
+We played the job's histories twelve times. One run failed, at a lowered priority: seed 21, with "a verdict goes back to missing".
+
+The node was right. It had restarted, judged its own copy of an expired block, and deleted it. Another node had been supplied with the same bytes, and the checker took this node's verdict for a fetch from there, which is retained longer.
+It told the two apart by the `announced` event, which a header from the disk does not raise. It now counts an `available` event too, since that names the slot.
+
+Whether this is what failed in CI is unknown.
