@@ -10,7 +10,12 @@ A trial did not finish. The job ended 285 s after the build, and a trial's limit
 - `signing` takes 75 s, and has a slow mode. It wipes all nodes but one, and if that one is killed before it has saved the block, the block is lost. Each later restart then waits 12 to 25 s for it before the node is ready.
 - We forced that with a larger block and no get before the kill. Two runs of six took 136 and 148 s. None came near 280 s.
 
-Our guess is that mode together with slow syncs, since the job ran beside the largest builds. It now waits for them, as the histories do. No limit was changed, and the cause is not proven.
+We guessed at that mode together with slow syncs, and made the job wait for the largest builds. That was wrong: it failed again, and this time we had the record.
+
+The trial began by killing a proposer 2 and 30 ms into a publish. On a busy machine that can leave a header whose block nobody has. Every later start then waited for that block, as documented: 11 to 14 s, and twice 32 and 43 s.
+No single wait broke its 60 s, but the eleven attacks that follow passed the trial's 280 s. Those two kills now come last, followed by the same wait for readiness. No limit or attack was changed.
+
+The wait itself is a cost that remains: one half-sent block delays each restart in the network until it expires.
 
 ## Histories
 

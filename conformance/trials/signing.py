@@ -27,15 +27,6 @@ async def signing(net, quick, slot_ms=None):
     slot, proposer = await net.next_slot()
     await asyncio.gather(*(net.publish(slot, os.urandom(200_000)) for _ in range(12)))
 
-    for delay_s in (0.002, 0.03) if quick else (0.002, 0.01, 0.03, 0.06):
-        slot, proposer = await net.next_slot()
-        first = net.background(net.publish(slot, os.urandom(2_000_000)))
-        await asyncio.sleep(delay_s)
-        await net.kill(proposer)
-        await first
-        await net.start(proposer)
-        await again(slot)
-
     for loss in (
         "nothing",
         "rollback",
@@ -103,6 +94,17 @@ async def signing(net, quick, slot_ms=None):
         await net.each(net.ready, net.nodes)
     if not net.clocked and not quick:
         await one_turn_is_skipped(net, proposer)
+
+    # These come last: they can leave a header with no block, and each later start waits for that.
+    for delay_s in (0.002, 0.03) if quick else (0.002, 0.01, 0.03, 0.06):
+        slot, proposer = await net.next_slot()
+        first = net.background(net.publish(slot, os.urandom(2_000_000)))
+        await asyncio.sleep(delay_s)
+        await net.kill(proposer)
+        await first
+        await net.start(proposer)
+        await again(slot)
+    await net.each(net.ready, net.nodes)
     await net.statuses()
 
 

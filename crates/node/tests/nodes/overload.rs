@@ -339,7 +339,12 @@ async fn invalid_is_given_again_while_a_read_of_the_evidence_hangs() {
     let disk = Arc::new(Controlled(directory(), controls.clone()));
     let node = cluster.builder(0).slot(10).disk(disk).start().unwrap();
     let _release = Release(controls.clone());
-    assert!(matches!(node.get(root, PATIENCE).await, Ok(Outcome::Invalid(Some(_)))));
+    // A get waits only 2 s for the evidence of a known verdict, which a busy machine can miss.
+    eventually(async || match node.get(root, PATIENCE).await {
+        Ok(Outcome::Invalid(evidence)) => evidence.is_some(),
+        other => panic!("{other:?}"),
+    })
+    .await;
     controls.reads_hang.store(true, SeqCst);
     // It is answered from memory for as long as it is asked for.
     while node.get(root, PATIENCE).await.unwrap() != Outcome::Invalid(None) {
