@@ -20,13 +20,15 @@ import node_promises  # noqa: F401 - so does this
 import proposer_promises  # noqa: F401 - and this
 import stream_promises  # noqa: F401 - and this
 import tamper
-from network import Network
+from network import PATIENCE_S, Network
 from promises import PROMISES, delivery_times, p99, uploads
 from trials import TRIALS
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 # No trial should come near this. It turns a hang into a failure.
 TRIAL_LIMIT_S = 280
+# A half-sent block may delay the restart in each of this trial's eleven attacks.
+LONGER_LIMITS_S = {"signing_after_kills": TRIAL_LIMIT_S + 11 * PATIENCE_S}
 # These run after the rest, which are load enough for one machine.
 SECOND_BATCH = (
     "rounds",
@@ -42,6 +44,7 @@ SECOND_BATCH = (
 # These are there for the checks that depend on timing.
 FULL_ONLY = (
     "timed",
+    "signing_after_kills",
     "signing_by_clock",
     "outages",
     "live_damage",
@@ -65,7 +68,8 @@ def run_trial(name, options):
     async def run(work):
         net = Network(options.swell, options.out / name, work, f"{options.seed} {name}")
         try:
-            await asyncio.wait_for(TRIALS[name](net, options.quick), TRIAL_LIMIT_S)
+            limit_s = LONGER_LIMITS_S.get(name, TRIAL_LIMIT_S)
+            await asyncio.wait_for(TRIALS[name](net, options.quick), limit_s)
         finally:
             await net.close()
         net.note("end", load=os.getloadavg()[0])

@@ -340,9 +340,13 @@ async fn invalid_is_given_again_while_a_read_of_the_evidence_hangs() {
     let node = cluster.builder(0).slot(10).disk(disk).start().unwrap();
     let _release = Release(controls.clone());
     // A get waits only 2 s for the evidence of a known verdict, which a busy machine can miss.
-    eventually(async || match node.get(root, PATIENCE).await {
-        Ok(Outcome::Invalid(evidence)) => evidence.is_some(),
-        other => panic!("{other:?}"),
+    eventually(async || {
+        let began = std::time::Instant::now();
+        match node.get(root, PATIENCE).await {
+            Ok(Outcome::Invalid(Some(_))) => true,
+            Ok(Outcome::Invalid(None)) if began.elapsed() >= Duration::from_secs(2) => false,
+            other => panic!("{other:?}"),
+        }
     })
     .await;
     controls.reads_hang.store(true, SeqCst);
