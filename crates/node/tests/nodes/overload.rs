@@ -327,28 +327,21 @@ async fn invalid_is_given_again_while_a_read_of_the_evidence_hangs() {
     let n = honest.commitment().layout().n();
     let mut chunks = Vec::from_iter((0..n).map(|index| honest.chunk(index).bytes().clone()));
     chunks.swap(0, 1);
-    let bad = Arc::new(swell_codec::Encoded::commit_unchecked(20_000, chunks).unwrap());
+    let bad = swell_codec::Encoded::commit_unchecked(20_000, chunks).unwrap();
     let (cluster, root) = (Cluster::new(1), bad.commitment().root());
     let (chain, key) = (swell_protocol::ChainId::named("test"), crate::common::key(0));
     let directory = || Directory::new(cluster.data_dir(0)).unwrap();
     let store = crate::rig::Store::open(Arc::new(directory()), &chain, &key, Default::default());
     let header = swell_protocol::Header::sign(&chain, &key, 0, bad.commitment());
-    store.unwrap().save(&header, swell_protocol::ToSave::FromBlock(bad, (0..n).into())).unwrap();
+    // An invalid root has no block, so a node saves its chunks one by one.
+    let pieces = (0..n).map(|index| bad.chunk(index)).collect();
+    store.unwrap().save(&header, swell_protocol::ToSave::Pieces(pieces)).unwrap();
 
     let controls = Arc::new(Controls::default());
     let disk = Arc::new(Controlled(directory(), controls.clone()));
     let node = cluster.builder(0).slot(10).disk(disk).start().unwrap();
     let _release = Release(controls.clone());
-    // A get waits only 2 s for the evidence of a known verdict, which a busy machine can miss.
-    eventually(async || {
-        let began = std::time::Instant::now();
-        match node.get(root, PATIENCE).await {
-            Ok(Outcome::Invalid(Some(_))) => true,
-            Ok(Outcome::Invalid(None)) if began.elapsed() >= Duration::from_secs(2) => false,
-            other => panic!("{other:?}"),
-        }
-    })
-    .await;
+    assert!(matches!(node.get(root, PATIENCE).await, Ok(Outcome::Invalid(Some(_)))));
     controls.reads_hang.store(true, SeqCst);
     // It is answered from memory for as long as it is asked for.
     while node.get(root, PATIENCE).await.unwrap() != Outcome::Invalid(None) {
