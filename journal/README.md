@@ -18,6 +18,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 ## Coding and the three hops
 
 - [Two hops or three](two-hops-or-three.md), and how many lanes.
+- [Uplinks that are earned](earned-uplinks.md), and sources that stop.
 - [Chunks and proofs](chunks-and-proofs.md), and [chunk size and bursts](chunk-size-and-bursts.md).
 - [The coding engine and the hash](coding-engine-and-hash.md), and [coding in bands](coding-in-bands.md).
 - [Recipes](recipes.md): not sending what a validator already has. [Blobs](blobs.md): how they travel.
@@ -36,10 +37,11 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Short blocks under load](short-blocks-under-load.md): near entries, substitutes, and where the last pairs lose their time.
 - [Overload](overload.md): a healed partition, a burst, refusals and a colluding third.
 - [Late blocks under load, traced](late-blocks-under-load.md): starvation, lone holders, returning nodes and earlier refusals.
+- [Earliest deadline first](earliest-deadline-first.md): one order for all transfers, debts, and a downlink that is too slow.
 - [Strict order in an overload](strict-order-in-an-overload.md), and [a fast chain among twelve](a-fast-chain-among-twelve.md).
 - [What quotas do not replace](what-quotas-do-not-replace.md): nine mechanisms, each removed by itself.
 - [Grants and congestion](grants-and-congestion.md), and [sharing a link with TCP](sharing-with-tcp.md).
-- [Measuring links](measuring-links.md): [with trains](estimator-a.md), which won, or [with a closed loop](estimator-closed-loop.md). [The link controller](the-link-controller.md).
+- [Measuring links](measuring-links.md): [with trains](estimator-a.md), which won, or [with a closed loop](estimator-closed-loop.md). [The link controller](the-link-controller.md). [Capacity apart from pace](capacity-and-pace.md), with TCP, loss and the CPU.
 
 ## Custody and answers
 

@@ -38,3 +38,16 @@ The profiles are flat, and no function has over 5%. Most of the time seems to go
 The largest parts are the poll for control packets (9%), custody's tally of its peers' answers (7 to 10%), and the overlay's housekeeping (5%). Trains of padding are half of the bytes of a short run.
 
 We did not build a look-ahead that runs one machine for several ticks. Validators of one region are 1.5 to 3 ms apart, which allows one tick or two.
+
+## A second attempt: threads and memory
+
+The aim was to halve the time and the memory of `proposers/everybody`. **It was missed:** the memory fell from 3.05 to 2.63 GB, and the time on one thread did not change measurably.
+
+| change | gain |
+|---|---|
+| A run borrows threads only while cores are idle | On a busy machine, two threads had cost 25% more CPU than one, and saved no time. With 32 allowed, three blocks of `a-few-fat-uplinks` fell from 10.5 to 8.0 CPU-seconds |
+| A block's window keeps only its proposer's counters | the memory above |
+| One bag of datagrams for each tick, and reading a turn's packets ahead | 4% in one pair of runs, which is within the noise |
+
+The lab is 10 to 15% of a profile, and invariants are under 1%, or 5% in long idle runs. The release's program was no faster than CI's build, while an incremental build is 35% slower.
+What could still be shared in `everybody` is the hashing of runs of pinned chunks (7%) and the checks of equal signatures (about 7%).

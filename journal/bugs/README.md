@@ -1097,7 +1097,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [M46: late blocks on equal links at two thirds load](bug-M46-late-blocks-on-equal-links.md)
 - [M47: a long backlog starts all at once, and starves live blocks](bug-M47-a-long-backlog-starts-all-at-once.md)
 - [M48: a very slow link competes with its own first pieces](bug-M48-a-very-slow-link-competes-with-itself.md)
-- [M49: repeated spells of loss leave frequent proposers slow (open)](bug-M49-repeated-spells-of-loss-leave-estimates-low.md)
+- [M49: repeated spells of loss leave frequent proposers slow](bug-M49-repeated-spells-of-loss-leave-estimates-low.md)
 - [O1: a founder's spare displaced the active process](bug-O1-a-founders-spare-took-over.md)
 - [O2: the doctor fails before an upgrade](bug-O2-the-doctor-fails-before-an-upgrade.md)
 - [O3: the space of one proposer](bug-O3-the-space-of-one-proposer.md)

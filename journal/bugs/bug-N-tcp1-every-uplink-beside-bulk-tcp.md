@@ -23,4 +23,6 @@ In the seed that was traced, the last node had next to nothing of the first bloc
 
 Not tried: to let relays compete from their first piece, or to disbelieve a train that met a standing queue. Both would change runs in which nothing is overdue.
 
+**Since mended** by [sharing the link](../capacity-and-pace.md). The scenario is now `links/every-uplink-beside-bulk-tcp.toml`.
+
 **Test.** `scenarios/known-issues/N-tcp1-every-uplink-beside-bulk-tcp.toml`, which is expected to fail.

@@ -87,6 +87,9 @@ pub enum Input {
         /// How many full packets it holds.
         room_packets: usize,
     },
+    /// The share of the time, since the last such input, in which the node wanted all the CPU that it can get.
+    /// A driver that measures this tells it about ten times a second.
+    CpuLoad(f64),
     /// A client has begun to publish a block, which is yet to be encoded. The cap on this node's
     /// upload counts from now.
     Publishing {

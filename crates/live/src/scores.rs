@@ -20,6 +20,8 @@ const MAX_BAN_DOUBLINGS: u32 = 6;
 /// a minute after withholding once, and 17 minutes at most.
 const WITHHOLDING_STRIKES: u32 = 3;
 const MAX_STRIKES: u32 = 5;
+/// Each delivery can double the uplink that a peer is believed to have. No more are counted, so long service cannot hide a slow spell.
+pub(crate) const MAX_DELIVERIES: u32 = 5;
 /// Withholders are taken to be about for as long as one is avoided.
 const WARY_FOR: Duration = Duration::from_secs(4u64.pow(WITHHOLDING_STRIKES));
 
@@ -28,8 +30,8 @@ struct Conduct {
     /// Each failure adds some, and each delivery takes one away.
     strikes: u32,
     struck_at: Time,
-    /// Whether it has delivered since it last failed.
-    is_proven: bool,
+    /// How often it has delivered since it last failed, less the times that it was slow.
+    deliveries: u32,
     bans: u32,
     banned_until: Time,
 }
@@ -44,9 +46,14 @@ pub(crate) struct Scores {
 impl Scores {
     pub fn observe(&mut self, now: Time, peer: PeerId, service: Service) {
         let record = self.records.entry(peer).or_default();
-        record.is_proven = service == Service::Delivered;
+        record.deliveries = match service {
+            Service::Delivered => (record.deliveries + 1).min(MAX_DELIVERIES),
+            Service::Slow => record.deliveries.saturating_sub(1),
+            Service::Late | Service::Withheld => 0,
+        };
         let strikes = match service {
             Service::Delivered => return record.strikes = record.strikes.saturating_sub(1),
+            Service::Slow => return,
             Service::Late => 1,
             Service::Withheld => {
                 self.wary_until = now + WARY_FOR;
@@ -94,7 +101,12 @@ impl Scores {
 
     /// Whether it may well be another withholder: one has been seen lately, and this peer has yet to deliver.
     pub fn is_doubted(&self, now: Time, peer: PeerId) -> bool {
-        self.has_withholders(now) && !self.records.get(&peer).is_some_and(|record| record.is_proven)
+        self.has_withholders(now) && self.deliveries(peer) == 0
+    }
+
+    /// How often a peer's checked chunks have come in time since it last failed, less the times that it was slow.
+    pub fn deliveries(&self, peer: PeerId) -> u32 {
+        self.records.get(&peer).map_or(0, |record| record.deliveries)
     }
 
     pub fn check_invariants(&self) {

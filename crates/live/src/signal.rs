@@ -103,6 +103,8 @@ pub(crate) struct Shipment {
 pub(crate) enum Service {
     /// It delivered what it owed.
     Delivered,
+    /// It fell behind the other sources of a block, which costs it earned weight and nothing else.
+    Slow,
     /// It missed a deadline, as an honest peer does when it is busy.
     Late,
     /// It answered, and sent almost nothing of a lane that another member could deliver.

@@ -4,7 +4,10 @@ use crate::tunable::{MAX_VALUE, Value};
 use crate::{capacity, egress, overlay, streams, transfers};
 
 /// Earlier names, which scenarios may still use, and the present ones.
-const RENAMED: [(&str, &str); 6] = [
+const RENAMED: [(&str, &str); 9] = [
+    ("feeds.batching_ms", "scheduler.batching_ms"),
+    ("scheduler.pressed_ms", "horizon.pressed_ms"),
+    ("scheduler.lead", "horizon.lead"),
     ("scheduler.old_delay_ms", "downlink.old_delay_ms"),
     ("overlay.panel_share", "overlay.sample_share"),
     ("overlay.crowded", "overlay.flooded"),
@@ -34,6 +37,8 @@ pub struct Tuning {
     pub(crate) quota: transfers::QuotaTuning,
     pub(crate) downlink: transfers::DownlinkTuning,
     pub(crate) scheduler: transfers::SchedulerTuning,
+    pub(crate) shares: transfers::ShareTuning,
+    pub(crate) horizon: transfers::HorizonTuning,
     pub(crate) egress: egress::Tuning,
     pub(crate) capacity: capacity::Tuning,
     pub(crate) streams: streams::Tuning,
@@ -72,6 +77,8 @@ impl Tuning {
             ("quota", self.quota.values()),
             ("downlink", self.downlink.values()),
             ("scheduler", self.scheduler.values()),
+            ("shares", self.shares.values()),
+            ("horizon", self.horizon.values()),
             ("egress", self.egress.values()),
             ("capacity", self.capacity.values()),
             ("streams", self.streams.values()),

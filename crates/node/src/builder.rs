@@ -55,6 +55,7 @@ pub struct Builder {
     tick: Duration,
     clock: Clock,
     socket: Option<Box<dyn Socket>>,
+    dscp: u8,
     disk: Option<Arc<dyn Disk>>,
     following: Following,
     guards: GuardSettings,
@@ -90,6 +91,7 @@ impl Builder {
             tick: DEFAULT_TICK,
             clock: Clock::default(),
             socket: None,
+            dscp: 0,
             disk: None,
             runtime: None,
             following: Following::default(),
@@ -122,6 +124,7 @@ impl Builder {
             tracing::warn!(setting, "this setting no longer has any effect; remove it");
         }
         builder.config.max_up = file.max_up_mbps.map(|mbps| mbps * BYTES_PER_MBIT);
+        builder.dscp = file.dscp.unwrap_or(0);
         builder.config.max_down = file.max_down_mbps.map(|mbps| mbps * BYTES_PER_MBIT);
         if let Some(mb) = file.cache_mb {
             builder = builder.cache_bytes(u64::from(mb) * 1_000_000);
@@ -204,6 +207,15 @@ impl Builder {
     /// The most that it lets its peers send to it, likewise.
     pub fn max_down_mbps(mut self, mbps: f64) -> Self {
         self.config.max_down = Some(mbps * BYTES_PER_MBIT);
+        self
+    }
+
+    /// Marks all that the node sends with this Differentiated Services code point, from 0 to 63. A router of the
+    /// operator's can then serve blocks before bulk transfers. The default is 0, since some networks drop or delay
+    /// marked packets; set it where `swell doctor` finds the uplink shared (journal/capacity-and-pace.md).
+    /// It needs Linux, and does not apply to a [socket](Self::socket) of the caller's.
+    pub fn dscp(mut self, dscp: u8) -> Self {
+        self.dscp = dscp;
         self
     }
 

@@ -87,6 +87,9 @@ pub struct ConfigFile {
     /// See [`Builder::max_down_mbps`](crate::Builder::max_down_mbps).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_down_mbps: Option<f64>,
+    /// See [`Builder::dscp`](crate::Builder::dscp).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dscp: Option<u8>,
     /// See [`Builder::cache_bytes`](crate::Builder::cache_bytes).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cache_mb: Option<u32>,
@@ -174,6 +177,7 @@ impl ConfigFile {
             monitor: None,
             max_up_mbps: None,
             max_down_mbps: None,
+            dscp: None,
             cache_mb: None,
             compress: None,
             coding_threads: None,

@@ -125,7 +125,7 @@ fn link_confidence(Status { swarm, .. }: &Status) -> IntGaugeVec {
 }
 
 #[rustfmt::skip]
-fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 40] {
+fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 45] {
     let Status { swarm, store, items, .. } = status;
     let provided = swarm.lanes.iter().filter(|lane| lane.provider.is_some()).count();
     let silent = swarm.peers.iter().filter(|peer| peer.silent).count();
@@ -155,8 +155,13 @@ fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 40] {
         ("upstreams", "A follower's upstreams that answer", swarm.upstreams.iter().flat_map(|it| it.rtt_ms).count() as f64),
         ("uplink_bytes_per_second", "What the uplink is believed to carry", swarm.up_mbps * BYTES_PER_MBIT),
         ("downlink_bytes_per_second", "What the downlink is believed to carry", swarm.down_mbps * BYTES_PER_MBIT),
+        ("uplink_shared", "1 if another flow, such as a TCP upload, keeps a queue in front of the uplink", swarm.up_shared.into()),
+        ("cpu_load_ratio", "The share of the last slot in which the node wanted all the CPU that it can get", swarm.cpu_load),
+        ("cpu_limit_bytes_per_second", "What the CPU carries, if that is less than the link does, and otherwise 0", swarm.cpu_limit_mbps.unwrap_or(0.0) * BYTES_PER_MBIT),
         ("advised_block_bytes", "The length of the block that the network can take in a slot now", swarm.advised_block_bytes as f64),
         ("backlog_seconds", "How long over a third of the stake needs for the blocks that are queued for it, or this node for its own", swarm.backlog_s),
+        ("downlink_load", "The share of the downlink that live blocks have lately needed", swarm.downlink_load),
+        ("leaves_out_blocks", "Whether the downlink is so slow that whole blocks are left out, and fetched later", swarm.leaves_out_blocks.into()),
         ("known_blocks", "Blocks of the retained slots", swarm.blocks.len() as f64),
         ("cache_limit_bytes", "The size of the cache of items", items.cache.cache_bytes as f64),
         ("cache_known_bytes", "What known items take of it", items.cache.known_bytes as f64),

@@ -3,6 +3,9 @@
 //! The network thread works in turns. It receives what has come, sends what is ready, flushes, and
 //! sleeps until the descriptor is readable or something is due. No method may block.
 
+#[cfg(target_os = "linux")]
+mod marked;
+
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, BorrowedFd};
@@ -229,6 +232,8 @@ pub struct UdpSocket {
     read_bursts: usize,
     /// All handles to the socket share this.
     drops: Arc<Mutex<Drops>>,
+    /// True if it has a DSCP of its own.
+    is_marked: bool,
 }
 
 impl UdpSocket {
@@ -247,10 +252,28 @@ impl UdpSocket {
         let state = UdpSocketState::new((&socket).into())?;
         let (max_segments, buffers) =
             (state.max_gso_segments(), vec![0; BATCH_SIZE * MERGED_BYTES]);
-        let (read_bursts, drops) = (BATCH_SIZE, Arc::default());
-        let socket = Self { socket, state, local_addr, max_segments, buffers, read_bursts, drops };
+        let (read_bursts, drops, is_marked) = (BATCH_SIZE, Arc::default(), false);
+        let socket = Self {
+            socket,
+            state,
+            local_addr,
+            max_segments,
+            buffers,
+            read_bursts,
+            drops,
+            is_marked,
+        };
         socket.enforce_route_mtu(true);
         Ok(socket)
+    }
+
+    /// Marks all that it sends with this Differentiated Services code point. Only Linux can.
+    pub fn with_dscp(self, dscp: u8) -> io::Result<Self> {
+        #[cfg(target_os = "linux")]
+        return marked::mark(&self.socket, self.local_addr.is_ipv6(), dscp)
+            .map(|()| Self { is_marked: true, ..self });
+        #[cfg(not(target_os = "linux"))]
+        Err(io::Error::new(io::ErrorKind::Unsupported, format!("dscp {dscp} needs Linux")))
     }
 
     /// Sets whether the kernel refuses datagrams that exceed a route's MTU, which it has from its
@@ -332,7 +355,11 @@ impl UdpSocket {
             segment_size: Some(burst.segment_bytes).filter(|&bytes| bytes < burst.bytes.len()),
             src_ip: burst.route.local_ip.filter(|_| self.local_addr.ip().is_unspecified()),
         };
-        let send = |transmit: &Transmit| self.state.try_send((&self.socket).into(), transmit);
+        let send = |transmit: &Transmit| match self.is_marked {
+            #[cfg(target_os = "linux")]
+            true => marked::send(&self.socket, transmit),
+            _ => self.state.try_send((&self.socket).into(), transmit),
+        };
         let outcome = send(&transmit);
         let code = outcome.as_ref().err().and_then(io::Error::raw_os_error);
         if transmit.segment_size.is_none() || !matches!(code, Some(libc::EIO | libc::EINVAL)) {
@@ -383,7 +410,8 @@ impl Socket for UdpSocket {
 
     fn try_clone(&self) -> Option<Box<dyn Socket>> {
         let clone = Self::adopt(self.socket.try_clone().ok()?.into()).ok()?;
-        Some(Box::new(Self { max_segments: self.max_segments, drops: self.drops.clone(), ..clone }))
+        let Self { max_segments, is_marked, .. } = *self;
+        Some(Box::new(Self { max_segments, is_marked, drops: self.drops.clone(), ..clone }))
     }
 
     fn receive_in_place(

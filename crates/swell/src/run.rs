@@ -76,6 +76,9 @@ pub struct Settings {
     /// Let peers send no faster than this, whatever the downlink carries
     #[arg(long, env = "SWELL_MAX_DOWN_MBPS", value_name = "MBPS")]
     max_down_mbps: Option<f64>,
+    /// Mark all packets with this DSCP, from 0 to 63, for your own router's queues
+    #[arg(long, env = "SWELL_DSCP", value_name = "CODE")]
+    dscp: Option<u8>,
     /// Ignored: whole blocks are always kept
     #[arg(long, env = "SWELL_ARCHIVE_BYTES", value_name = "BYTES")]
     archive_bytes: Option<u64>,
@@ -156,6 +159,7 @@ impl Settings {
             tls_key_file: self.tls_key_file.or(file.tls_key_file),
             monitor: self.monitor.or(file.monitor),
             max_up_mbps: self.max_up_mbps.or(file.max_up_mbps),
+            dscp: self.dscp.or(file.dscp),
             max_down_mbps: self.max_down_mbps.or(file.max_down_mbps),
             archive_bytes: self.archive_bytes.or(file.archive_bytes),
             cache_mb: self.cache_mb.or(file.cache_mb),

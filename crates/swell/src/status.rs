@@ -125,6 +125,9 @@ fn summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
             "peers      {linked} linked, {silent} silent, {subscribers} subscribed here"
         )?;
         writeln!(out, "link       {}", link(status))?;
+        if let Some(mbps) = swarm.cpu_limit_mbps {
+            writeln!(out, "CPU        short: it carries {mbps:.0} Mbps, less than the link")?;
+        }
     }
     writeln!(out, "followers  {} served", swarm.followers)?;
     let wire = &status.counters.transport;

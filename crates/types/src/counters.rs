@@ -134,6 +134,8 @@ pub enum Incident {
     Repair,
     /// What came unasked of a blob, or of a block with a recipe, was not enough.
     AskedForMore,
+    /// A live block was left out, to be fetched later, since this node's downlink is too slow for all.
+    LeftOut,
     /// An asker was held back, since this node may be alone in having assembled the block.
     Rationed,
     /// A slot's proposer signed a second root.

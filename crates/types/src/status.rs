@@ -49,12 +49,27 @@ pub struct Status {
     /// What that rests on.
     #[serde(default)]
     pub down_confidence: Confidence,
+    /// True if another flow, such as a TCP upload, keeps a queue in front of the uplink.
+    #[serde(default)]
+    pub up_shared: bool,
+    /// The share of the last slot in which it wanted all the CPU that it can get.
+    #[serde(default)]
+    pub cpu_load: f64,
+    /// What its CPU carries, if that is less than its link does. It tells its peers no higher rate.
+    #[serde(default)]
+    pub cpu_limit_mbps: Option<f64>,
     /// The length of the block that the network can take in a slot now. A chain that keeps to it builds no backlog.
     #[serde(default)]
     pub advised_block_bytes: u64,
     /// How long over a third of the stake needs for the blocks that are queued for it, in seconds.
     #[serde(default)]
     pub backlog_s: f64,
+    /// The share of its own downlink that live blocks have lately needed. Over 1, the link is too slow for the chain.
+    #[serde(default)]
+    pub downlink_load: f64,
+    /// True while it leaves out whole blocks for that reason. It fetches them when it has room, or a client asks.
+    #[serde(default)]
+    pub leaves_out_blocks: bool,
     /// Where it gets each lane.
     pub lanes: Vec<LaneStatus>,
     /// Its links.

@@ -139,7 +139,6 @@ def propose(node, slot):
 
 
 @pytest.mark.bug("K20")
-@pytest.mark.open
 @pytest.mark.seconds(60)
 def test_a_spell_of_loss_leaves_a_ready_nodes_supplies_within_reach(network, trigger):
     """Three of five propose every 300 ms. One node loses 55% of what it sends, for 4 s at a time,

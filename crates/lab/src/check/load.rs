@@ -2,7 +2,7 @@
 
 use super::Verdict;
 use crate::facts::Facts;
-use crate::summary::{mean_traffic, p99_by_third_s, p99_s, pairs};
+use crate::summary::{Sorted, mean_traffic, p99_by_third_s, p99_s, pairs};
 
 /// Under any limits every pair must be delivered, and within this long.
 const MAX_S: f64 = 60.0;
@@ -24,8 +24,9 @@ pub(super) fn within_limits(facts: &Facts) -> Option<Verdict> {
         let is_later = |block: usize| plan.blocks[block].slot - plan.first_slot >= later.from_slot;
         check("the p99 of the later blocks", p99_s(facts, is_later), Some(later.deadline_s));
     }
-    let max_s = pairs(facts).map(|(_, pair)| pair.latency_s).reduce(f64::max);
-    check("the slowest pair's time", max_s, Some(limits.max_s.unwrap_or(MAX_S)));
+    let times: Sorted = pairs(facts).map(|(_, pair)| pair.latency_s).collect();
+    check("the median time", times.percentile(50), limits.p50_s);
+    check("the slowest pair's time", times.percentile(100), Some(limits.max_s.unwrap_or(MAX_S)));
     check("the mean download", mean_traffic(facts).1, limits.download);
     Some(verdict)
 }

@@ -63,6 +63,8 @@ pub enum Action {
         /// The downlink's factor.
         down: f64,
     },
+    /// Lose this share of what the node sends.
+    SetSentLoss(f64),
     /// Multiply what the node believes of its link.
     Falsify {
         /// The uplink's factor.
@@ -162,6 +164,8 @@ pub struct Condition {
     pub partition: Option<(u32, Direction)>,
     /// Its true rates.
     pub link: Link,
+    /// The share of what it sends that is lost on the way, on top of the usual loss.
+    pub sent_loss: f64,
     /// How far ahead its clock is.
     pub clock_ahead_ms: i64,
     /// The last slot that its chain has begun, where the chain drives the slots.
@@ -181,6 +185,7 @@ impl Condition {
             black_holed: false,
             partition: None,
             link,
+            sent_loss: 0.0,
             clock_ahead_ms: 0,
             chain_slot: 0,
             lagging: false,
@@ -202,6 +207,7 @@ impl Condition {
             Action::Heal => (self.black_holed, self.partition) = (false, None),
             Action::SetLink(link) => self.link = link,
             Action::ScaleLink { up, down } => self.link = self.link.scaled_each(up, down),
+            Action::SetSentLoss(share) => self.sent_loss = share,
             Action::SetClockSkew { ahead_ms } => self.clock_ahead_ms = ahead_ms,
             Action::SetDiskFault(fault) => self.disk_fault = fault,
             Action::BeginSlot(slot) => self.chain_slot = slot,

@@ -263,6 +263,7 @@ impl<'a> Resolver<'a> {
                 Action::ScaleLink { up, down }
             }
             Effect::RedrawLink(most) => Action::SetLink(self.redraw(link, most, plan)),
+            Effect::LoseSent(share) => Action::SetSentLoss(share),
             Effect::FalsifyUplink(by) => {
                 Action::Falsify { up: by.log_uniform(&mut self.rng), down: 1.0 }
             }
@@ -409,6 +410,7 @@ fn undo(event: &Event, link: Link) -> Option<Action> {
         LinkSpeed(_) | RedrawLink(_) => Some(Action::SetLink(link)),
         // What undoes these depends on what was drawn.
         ScaleUplink(_) | ScaleDownlink(_) | ShiftLink(_) => None,
+        LoseSent(_) => Some(Action::SetSentLoss(0.0)),
         ClockSkewS(_) => Some(Action::SetClockSkew { ahead_ms: 0 }),
         SlowDiskMs(_) | FullDisk | FailedSync => Some(Action::SetDiskFault(None)),
         Lag => Some(Action::CatchUp),

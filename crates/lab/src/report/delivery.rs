@@ -241,6 +241,7 @@ fn fault_name(action: Action) -> Option<&'static str> {
         Action::Partition { .. } => "partition",
         Action::Heal => "heal",
         Action::SetLink(_) | Action::ScaleLink { .. } => "link speed",
+        Action::SetSentLoss(_) => "loss",
         Action::Falsify { .. } => "false estimate",
         Action::SetClockSkew { .. } => "clock skew",
         Action::SetDiskFault(Some(DiskFault::Slow(_))) => "slow disk",

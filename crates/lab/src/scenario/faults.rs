@@ -118,6 +118,8 @@ pub enum Effect {
     /// Draws a new uplink, downlink or both: between the slowest that any validator started with, and
     /// this multiple of its own at the start.
     RedrawLink(f64),
+    /// Loses this share of the packets that the node sends, at random, after they have left its uplink.
+    LoseSent(f64),
     /// Multiplies what the node believes of its uplink. A range is drawn from on a logarithmic scale.
     FalsifyUplink(Amount),
     /// The same for its downlink.

@@ -482,6 +482,9 @@ pub struct Expect {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct LoadLimits {
+    /// The median of all pairs.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub p50_s: Option<f64>,
     /// The p99 of each third of the run.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub window_s: Option<f64>,

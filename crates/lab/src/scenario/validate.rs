@@ -540,6 +540,7 @@ fn validate_event(path: &str, event: &Event) -> Result<(), Error> {
         ScaleDownlink(factor) => within(&field("do.scale-downlink"), factor, FACTOR),
         ShiftLink(factor) => within(&field("do.shift-link"), factor, FACTOR),
         RedrawLink(factor) => within(&field("do.redraw-link"), factor, 1.0..=*FACTOR.end()),
+        LoseSent(share) => within(&field("do.lose-sent"), share, SHARE),
         FalsifyUplink(factor) => both_within(&field("do.falsify-uplink"), factor, FACTOR),
         FalsifyDownlink(factor) => both_within(&field("do.falsify-downlink"), factor, FACTOR),
         ClockSkewS(seconds) => within(&field("do.clock-skew-s"), seconds, SIGNED_SECONDS),

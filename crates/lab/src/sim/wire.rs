@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
 use super::Stage;
@@ -190,7 +191,9 @@ impl Wire {
         };
         for flight in arrivals.drain(..) {
             let (arrives, sender) = (flight.arrives, usize::from(flight.from));
-            if stage.conditions[sender].reaches(here) {
+            let there = &stage.conditions[sender];
+            let is_lost = there.sent_loss > 0.0 && self.rng.random_bool(there.sent_loss);
+            if there.reaches(here) && !is_lost {
                 let load = Load::Datagram(flight);
                 self.downlink.offer(arrives, sender, load, &mut self.rng, &mut settle);
             }

@@ -160,6 +160,10 @@ impl Args {
             "only the simulator has `bulk` and `clock_drift_ppm`; remove them, or use `swell sim`"
         );
         ensure!(
+            !plan.steps.iter().any(|it| matches!(it.action, Action::SetSentLoss(_))),
+            "only the simulator has the event `lose-sent`; remove it, or use `swell sim`"
+        );
+        ensure!(
             !plan.heeds_advice,
             "only the simulator has `blocks.heed_advice`; remove it, or use `swell sim`"
         );

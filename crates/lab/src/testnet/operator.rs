@@ -146,6 +146,7 @@ impl Harness {
             | Action::CatchUp
             | Action::SetLink(_)
             | Action::ScaleLink { .. }
+            | Action::SetSentLoss(_)
             | Action::Falsify { .. }
             | Action::SetClockSkew { .. }
             | Action::SetDiskFault(_) => {}

@@ -1,8 +1,11 @@
 //! Blocks that wait behind others under lasting load, on links that can carry them all.
 
-use swell_lab::check::Status;
+use std::collections::BTreeSet;
+
+use swell_lab::history::{Answer, Event};
 use swell_lab::plan::{Overrides, Plan};
 use swell_lab::scenario::Scenario;
+use swell_protocol::Incident;
 
 use crate::harness::{Outcome, run};
 
@@ -44,8 +47,7 @@ fn later_blocks_do_not_pass_a_long_one_for_ever() {
 
 #[test]
 #[ignore = "long: .ci/run runs it"]
-#[should_panic(expected = "a long block is late")]
-fn known_issue_m40_long_blocks_that_come_together_overfill_a_slow_minority() {
+fn long_blocks_that_come_together_reach_a_slow_minority_in_time() {
     check_uneven_proposers(3);
 }
 
@@ -71,8 +73,7 @@ fn a_flood_that_just_fills_the_slow_links_stays_behind_honest_blocks() {
 }
 
 #[test]
-#[should_panic(expected = "a live block took")]
-fn known_issue_m47_a_long_backlog_starves_a_live_block() {
+fn a_long_backlog_does_not_start_all_at_once_and_starve_live_blocks() {
     let text = "seed = 1
         warm_up_s = 12
         tail_s = 16
@@ -82,11 +83,7 @@ fn known_issue_m47_a_long_backlog_starves_a_live_block() {
         [validators]
         count = 16
         classes = [{ name = 'slow', share = 0.34, mbps = 4 }, { name = 'fast', mbps = 12 }]";
-    let outcome = run_scenario(text);
-    let mut others = outcome.verdicts.predicates.iter().filter(|it| it.id != "P2a");
-    assert!(others.all(|it| it.status() != Status::Broken), "{}", outcome.verdicts);
-    assert!(["P2c", "P4"].iter().all(|id| outcome.verdicts.get(id).unwrap().cases > 0));
-    let slowest_s = outcome.summary.max_s.unwrap();
+    let slowest_s = run_scenario(text).holds(&["P2a", "P2c", "P4"]).summary.max_s.unwrap();
     assert!(slowest_s < 3.5, "a live block took {slowest_s} s");
 }
 
@@ -98,4 +95,32 @@ fn subscribers_stay_with_a_proposer_if_blocks_leave_them_no_time_to_move() {
         blocks = { count = 8, size_mb = 1.7 }
         validators = { count = 10, classes = [{ name = 'all', mbps = 10, declared = false }] }";
     run_scenario(text).holds(&["P2a"]);
+}
+
+#[test]
+fn a_downlink_that_carries_four_fifths_of_the_load_completes_most_blocks_and_says_so() {
+    let list = (0..100).map(|slot| format!("{{ slot = {slot}, proposer = {} }}", slot % 4));
+    let outcome = run_scenario(&format!(
+        "seed = 1
+         warm_up_s = 10
+         tail_s = 0.5
+         network = {{ regions = 'world' }}
+         node = {{ slot_s = 1 }}
+         blocks = {{ size_mb = 0.25, list = [{}] }}
+         events = [{{ at_s = 0, do = {{ scale-downlink = 0.23 }}, who = {{ list = [4] }} }}]
+         validators = {{ count = 5, classes = [{{ mbps = 8, declared = false }}] }}",
+        Vec::from_iter(list).join(", ")
+    ));
+    let plan = &outcome.history.run.plan;
+    let end_s = plan.slot_start(plan.first_slot + 100).as_secs_f64();
+    let of_slow = outcome.history.records.iter().filter(|it| it.node == 4 && it.t_s < end_s);
+    let roots = of_slow.filter_map(|it| match it.event {
+        Event::GetEnd { root, answer: Answer::Available { .. } } => Some(root),
+        _ => None,
+    });
+    let completed = BTreeSet::from_iter(roots).len();
+    assert!(completed >= 60, "{completed} blocks, of the 80 that fit");
+    for (&node, remains) in &outcome.remains {
+        assert_eq!(remains.counters.incidents.get(Incident::LeftOut) > 0, node == 4);
+    }
 }

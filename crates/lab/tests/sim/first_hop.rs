@@ -89,27 +89,17 @@ fn the_first_block_of_a_local_network_does_not_wait_for_its_links_to_be_measured
 }
 
 /// Resent seeds then often repeat held ones, and go on with a new one that the next read of the socket brings.
-fn check_heavy_loss(may_break: impl Fn(&str) -> bool) {
+#[test]
+fn heavy_loss_among_short_reads_aborts_no_node_and_costs_only_time() {
     let text = "validators = { count = 5, classes = [{ mbps = 100 }] }
         network = { loss = { rate = 0.25 }, read_datagrams = 2 }
         blocks = { count = 2, size_mb = 16 }";
     let outcome = run_seed(text, 0);
-    let mut broken = outcome.verdicts.predicates.iter().filter(|it| it.status() == Status::Broken);
-    assert!(broken.all(|it| may_break(it.id)), "more is broken: {}", outcome.verdicts);
+    let broken = outcome.verdicts.predicates.iter().filter(|it| it.status() == Status::Broken);
+    assert!(broken.map(|it| &it.id).all(|id| id.starts_with("P2")), "{}", outcome.verdicts);
     assert!((1..5).any(|validator| outcome.held_at(validator, 0).is_some()));
     assert_eq!(
         outcome.total(|counters| counters.offences.get(swell_protocol::Offence::BadChunk)),
         0
     );
-}
-
-#[test]
-fn heavy_loss_among_short_reads_aborts_no_node_and_costs_only_time() {
-    check_heavy_loss(|id| id.starts_with("P2") || id == "P5c");
-}
-
-#[test]
-#[should_panic(expected = "more is broken")]
-fn known_issue_n_loss1_heavy_loss_makes_acknowledgements_late() {
-    check_heavy_loss(|id| id.starts_with("P2"));
 }

@@ -134,19 +134,10 @@ fn so_does_every_one_of_150_repairs() {
         |first| Vec::from_iter((first..150).step_by(6).map(|it| (it, received_in_repair(it))));
     let parts = Vec::from_iter((0..6).map(|first| std::thread::spawn(move || part(first))));
     let draws = parts.into_iter().flat_map(|part| part.join().unwrap());
-    let is_over = |&(draw, (bytes, trains)): &(u64, (f64, f64))| {
-        bytes >= MOST_REPAIR_BYTES || (trains >= MOST_TRAIN_BYTES && draw != DRAW_OF_N_TRAIN1)
+    let is_over = |&(_, (bytes, trains)): &(u64, (f64, f64))| {
+        bytes >= MOST_REPAIR_BYTES || trains >= MOST_TRAIN_BYTES
     };
     assert_eq!(draws.filter(is_over).collect::<Vec<_>>(), []);
-}
-
-const DRAW_OF_N_TRAIN1: u64 = 106;
-
-#[test]
-#[should_panic(expected = "bytes in trains")]
-fn known_issue_n_train1_a_restarted_node_gets_too_much_padding() {
-    let (_, trains) = received_in_repair(DRAW_OF_N_TRAIN1);
-    assert!(trains < MOST_TRAIN_BYTES, "{trains} bytes in trains");
 }
 
 /// Loses every piece that is pushed to one validator, until it starts to repair.

@@ -141,8 +141,7 @@ fn a_chain_that_heeds_the_advice_builds_no_backlog() {
 }
 
 #[test]
-#[should_panic(expected = "a live block took")]
-fn known_issue_n_heal1_live_blocks_are_late_while_a_healed_partition_catches_up() {
+fn live_blocks_are_on_time_while_a_healed_partition_catches_up() {
     let outcome = on_thin_links(
         16,
         "blocks = { count = 45, size_mb = 0.125 }

@@ -159,8 +159,7 @@ impl Meddler for Padding {
 
 #[test]
 #[ignore = "long: .ci/run runs it"]
-#[should_panic(expected = "validator 49 pads")]
-fn known_issue_n_train2_padding_takes_over_a_hundredth_of_one_link_in_a_minute() {
+fn padding_takes_at_most_a_hundredth_of_any_link_in_a_minute() {
     let text = "
         warm_up_s = 30
         network.regions = 'world'
@@ -176,9 +175,7 @@ fn known_issue_n_train2_padding_takes_over_a_hundredth_of_one_link_in_a_minute()
     let records: Vec<Arc<Mutex<_>>> = rates.iter().map(|_| Arc::default()).collect();
     let shared = records.clone();
     run_meddled(plan, move |validator| Padding(shared[validator].clone(), None));
-    // The one that is known to fail goes last, so that all the others must pass.
-    for validator in (0..64).filter(|&it| it != 49).chain([49]) {
-        let (record, rate) = (&records[validator], rates[validator]);
+    for (validator, (record, rate)) in records.iter().zip(rates).enumerate() {
         for span in record.lock().unwrap()[30..].windows(61) {
             let shares = [0, 1].map(|way| (span[60][way] - span[0][way]) as f64 / rate / 60.0);
             assert!(shares.iter().all(|&it| it <= 0.01), "validator {validator} pads {shares:?}");

@@ -1,4 +1,4 @@
-//! The estimate of one direction of the link, as a state machine.
+//! The pace of one direction of the link, as a state machine. It is the estimate of what the link carries now.
 //!
 //! A state says what the link is offered, by real traffic and by trains. A reading of either is an
 //! event, and [`Controller::step`] has the transitions.
@@ -6,14 +6,20 @@
 //! whom a relay sends to, so all who report on it may be liars. A train's helpers are drawn by lot.
 //! So trains check what real traffic *claims*, and once they have refuted a claim, they alone decide.
 
+mod probe;
+
 use std::time::Duration;
 
 use tracing::debug;
 
+use self::probe::Probe;
+use super::cut::{Cut, Ground};
 use super::judge::{Finding, Judge};
-use super::meter::{LossCounts, Reading};
-use super::{Direction, Tuning};
-use crate::tunable::millis;
+use super::loss::{LossTest, Lossy};
+use super::meter::Reading;
+use super::plateau::FAIR_OVERLOAD;
+use super::sharing::Sharing;
+use super::{Direction, PERIOD, Tuning};
 use crate::{BYTES_PER_MBIT, Confidence, LinkRates, bounded};
 
 /// A link that has not been full is offered this many times what it has carried, as in slow start.
@@ -24,17 +30,10 @@ pub(super) const ROUTINE_GAIN: f64 = 1.5;
 const GROWTH: f64 = 1.25;
 /// Two rates within this factor of each other agree.
 const AGREEMENT: f64 = 1.1;
-/// The reference paths are partly just lucky, so they may say this much more than the median path. It is
-/// well within [`AGREEMENT`], or luck alone could overturn a measured rate.
-const MAX_LUCK: f64 = 1.05;
-/// The first train is slow enough to show a slow link's usual loss before one fills it.
-const FIRST_TRAIN: f64 = 3.0 * BYTES_PER_MBIT;
 /// A proposer that knows nothing of its receivers takes this long over a block, however fast it is.
 const COLD_BLOCK_S: f64 = 0.4;
 /// On a local network, a guess that rests on nothing is this many times higher.
 const LOCAL_GAIN: f64 = 4.0;
-/// A probe ends after this many trains, not counting those of a startup that found more room.
-const MAX_TRIES: u32 = 6;
 /// A train that must empty a policer is confirmed from this share of the fastest that passed.
 const DRAINING_SHARE: f64 = 0.65;
 /// A link that is offered less than this share of its rate is lightly loaded.
@@ -43,6 +42,8 @@ const LIGHT_LOAD: f64 = 0.6;
 /// more room. By then the pacer's own gain would have shown a queue.
 const WELL_USED: f64 = 0.9;
 const CALM_READINGS: u32 = 3;
+/// A link that carries this many times the rate at which it was last full is not known at all.
+const OUTGROWN: f64 = 1.5;
 /// An estimate does not fall below what the link has delivered within this many periods. As a block
 /// ends, only the paths to busy receivers are left, and they all seem to be full.
 const RECENT_PERIODS: usize = 5;
@@ -91,23 +92,6 @@ pub(super) enum Flow {
     AtTurn,
 }
 
-/// A series of trains.
-#[derive(Default)]
-struct Probe {
-    /// The least that trains or real traffic had found as it began. It cannot go below that.
-    floor: f64,
-    /// The claim that it checks, and what trains had found before.
-    dispute: Option<(f64, f64)>,
-    /// Its trains are no slower than this.
-    least_train: f64,
-    /// In a startup, its next train is sized as if the link had carried this.
-    head_start: f64,
-    tries: u32,
-    /// What the last train delivered and lost, if it met no queue. Once a faster train has delivered
-    /// more, that loss is known to be random.
-    last: Option<(f64, LossCounts)>,
-}
-
 pub(super) struct Controller {
     tuning: Tuning,
     direction: Direction,
@@ -121,8 +105,13 @@ pub(super) struct Controller {
     /// The operator's limit.
     ceiling: f64,
     judge: Judge,
+    cut: Cut,
+    loss_test: LossTest,
+    sharing: Sharing,
     /// Whether a short train has shown far more than a long one, as behind a policer.
     is_policed: bool,
+    /// The pace when the link was last found full.
+    full_at: f64,
     probe: Option<Probe>,
     /// The most that the link had carried by the end of its last burst.
     peak: Option<f64>,
@@ -144,16 +133,18 @@ pub(super) struct Controller {
 
 /// What is believed, and what the link is offered. Rates are in bytes a second.
 impl Controller {
-    pub fn direction(&self) -> Direction {
-        self.direction
-    }
-
     pub fn state(&self) -> State {
         self.state
     }
 
+    /// The pace.
     pub fn rate(&self) -> f64 {
         self.rate.min(self.ceiling)
+    }
+
+    /// The rate that peers are told.
+    pub fn capacity(&self) -> f64 {
+        self.cut.capacity(self.rate).min(self.ceiling)
     }
 
     pub fn best(&self) -> f64 {
@@ -175,6 +166,10 @@ impl Controller {
     /// The most that real traffic has had of the link in the last second.
     pub fn load(&self) -> f64 {
         self.recent.into_iter().fold(0.0, f64::max)
+    }
+
+    pub fn is_shared(&self) -> bool {
+        self.sharing.is_shared()
     }
 
     pub fn is_policed(&self) -> bool {
@@ -202,9 +197,14 @@ impl Controller {
             State::Startup { .. } => (self.rate * STARTUP_GAIN).min(self.startup_limit()),
             State::Steady { calm: CALM_READINGS } => self.rate * self.tuning.probe_gain,
             State::Confirm { .. } | State::Steady { .. } => self.rate,
-            State::Compete => self.rate * self.tuning.compete_gain,
+            State::Compete => self.rate * self.compete_gain(),
         };
         offer.min(self.ceiling)
+    }
+
+    /// The pace of a link that is known to be shared is only this node's part of it.
+    fn compete_gain(&self) -> f64 {
+        if self.is_shared() { FAIR_OVERLOAD } else { self.tuning.compete_gain }
     }
 
     /// A burst fills any link, so little more than its rate is offered until real traffic has exceeded that. At twice
@@ -212,24 +212,6 @@ impl Controller {
     fn startup_limit(&self) -> f64 {
         let peak = self.peak.filter(|&peak| !self.is_local && self.rate < AGREEMENT * peak);
         peak.map_or(f64::INFINITY, |peak| self.tuning.probe_gain * peak.max(self.rate))
-    }
-
-    /// The rate and the length of the next train, while a probe is under way.
-    pub fn train(&self) -> Option<(f64, Duration)> {
-        let probe = self.probe.as_ref()?;
-        let (claim, proven) = probe.dispute.unwrap_or((self.rate, self.rate));
-        let (short, long) = (millis(self.tuning.train_ms), millis(self.tuning.confirm_ms));
-        Some(match self.state {
-            State::Startup { best } => {
-                ((STARTUP_GAIN * best.max(probe.head_start)).max(FIRST_TRAIN), short)
-            }
-            State::Confirm { train } => (train, long),
-            _ if claim == proven => ((ROUTINE_GAIN * self.rate).max(probe.least_train), short),
-            // A fall that was not believed is real if twice the claim fills the link.
-            _ if claim < self.rate => ((STARTUP_GAIN * claim).max(probe.least_train), short),
-            // That overfills the link even if a third of the helpers send nothing.
-            _ => ((STARTUP_GAIN * claim.min(proven)).max(proven).max(probe.least_train), short),
-        })
     }
 }
 
@@ -250,7 +232,11 @@ impl Controller {
             best: remembered.unwrap_or(0.0),
             ceiling: ceiling.unwrap_or(f64::INFINITY),
             judge: Judge::new(direction),
+            cut: Cut::new(remembered.unwrap_or(0.0)),
+            loss_test: LossTest::default(),
+            sharing: Sharing::default(),
             is_policed: false,
+            full_at: remembered.unwrap_or(0.0),
             probe: None,
             peak: None,
             is_local: false,
@@ -293,22 +279,6 @@ impl Controller {
         }
     }
 
-    /// Begins a startup from the estimate, if no train has borne that out. Says whether it did.
-    pub fn doubt(&mut self) -> bool {
-        self.search_up_to(self.proven.unwrap_or(f64::INFINITY))
-    }
-
-    /// Begins a startup from the estimate, if that is far below a `rate` that the link may have. Says whether it did.
-    pub fn search_up_to(&mut self, rate: f64) -> bool {
-        let is_low = matches!(self.state, State::Steady { .. })
-            && self.rate < self.ceiling
-            && rate > GROWTH * self.rate;
-        if is_low {
-            (self.state, self.confidence) = (State::Startup { best: 0.0 }, Confidence::AtLeast);
-        }
-        is_low
-    }
-
     /// The next reading is the first of a new flow. Says whether another was being read.
     pub fn end_flow(&mut self) -> bool {
         self.readings = 0;
@@ -319,37 +289,31 @@ impl Controller {
     pub fn falsify(&mut self, factor: f64) {
         self.rate = plausible(factor * self.rate());
         (self.state, self.confidence) = (STEADY, Confidence::Measured);
+        self.cut = Cut::new(self.rate);
+        self.full_at = self.rate;
         self.end_probe();
-    }
-
-    pub fn begin_probe(&mut self) {
-        let least = [self.proven, self.unheeded].into_iter().flatten().fold(self.rate, f64::min);
-        let floor = if self.confidence == Confidence::Measured { least } else { 0.0 };
-        self.probe = Some(Probe { floor, dispute: self.dispute(), ..Probe::default() });
-        self.unheeded = None;
-    }
-
-    /// Has the next train test the guess, or this `rate` if that is lower, in place of doubling its way there.
-    pub fn skip_to(&mut self, rate: f64) {
-        if let Some(probe) = self.probe.as_mut().filter(|_| self.proven.is_none()) {
-            probe.head_start = rate.min(self.rate);
-        }
-    }
-
-    /// Has a probe look for more room, and says whether one does.
-    pub fn begin_search(&mut self) -> bool {
-        let may_have_room = self.rate < self.ceiling;
-        if may_have_room && self.probe.is_none() {
-            self.begin_probe();
-        }
-        self.probe.iter_mut().for_each(|probe| probe.least_train = FIRST_TRAIN);
-        may_have_room
     }
 
     /// A block has met another flow's queue.
     pub fn begin_competing(&mut self) {
-        self.rate = self.rate.max(self.offer() / self.tuning.compete_gain);
+        self.rate = self.rate.max(self.offer() / self.compete_gain());
         (self.state, self.probe) = (State::Compete, None);
+    }
+
+    /// Takes in the queue that most paths have met in a period, and whether blocks or trains could have made it.
+    pub fn on_queue(&mut self, queue: Duration, is_busy: bool) {
+        let was_shared = self.sharing.is_shared();
+        self.sharing.end_period(queue, is_busy);
+        if was_shared && !self.sharing.is_shared() {
+            self.end_competing();
+        }
+    }
+
+    /// A live block of this length flows. On a shared link it competes, if yielding would keep it waiting.
+    pub fn claim_share(&mut self, block_bytes: u64) {
+        if self.sharing.is_shared() && block_bytes as f64 > self.rate * PERIOD.as_secs_f64() / 2.0 {
+            self.begin_competing();
+        }
     }
 
     pub fn end_competing(&mut self) {
@@ -357,61 +321,6 @@ impl Controller {
             let is_guess = self.confidence == Confidence::Guess;
             self.state = if is_guess { State::Startup { best: 0.0 } } else { STEADY };
         }
-    }
-
-    /// Takes in what a train showed. `is_fastest` says that the helpers allow no faster one. Returns true if
-    /// such a train has passed with room to spare.
-    pub fn on_train(&mut self, reading: Option<Reading>, is_fastest: bool) -> bool {
-        let Some(probe) = &mut self.probe else { return false };
-        probe.head_start = 0.0;
-        let Some(reading) = reading else {
-            probe.tries += MAX_TRIES / 2;
-            if probe.tries >= MAX_TRIES {
-                self.end_probe();
-            }
-            return false;
-        };
-        let first = self.judge.judge(&reading);
-        let this = (!first.has_queue).then_some((first.least, reading.fair()));
-        if let Some((delivered, counts)) = std::mem::replace(&mut probe.last, this)
-            && first.least > GROWTH * delivered
-        {
-            self.judge.learn_loss(counts);
-        }
-        let finding = self.judge.judge(&reading);
-        let before = if let State::Startup { best } = self.state { best } else { self.rate };
-        let has_grown = finding.least > GROWTH * before;
-        let is_clear = finding.overload > self.tuning.confirm_gain || is_fastest;
-        let is_full = finding.is_full && (is_clear || !has_grown);
-        let is_startup = matches!(self.state, State::Startup { .. });
-        // Peers that acknowledge what never came can hide that the link is full, but not its rate.
-        // With no strain, a train that brought little had helpers that sent little.
-        // A slow train has few helpers, so the median is too easily had to bear out a claimed fall.
-        let dispute = probe.dispute;
-        let is_fall = dispute.is_some_and(|(claim, proven)| claim < proven);
-        let is_hidden = finding.is_strained && !is_fall && (!is_startup || !has_grown);
-        probe.tries += u32::from(!is_startup || !has_grown);
-        let is_over = probe.tries >= MAX_TRIES || (is_fastest && !is_full);
-        self.step(if is_full {
-            let is_policer = finding.dropped > 0.0 && !finding.has_queue;
-            Event::TrainFilled { rate: finding.most.min(MAX_LUCK * finding.median), is_policer }
-        } else if is_hidden && !is_fastest {
-            let rate =
-                if is_startup { before.max(finding.least) } else { before.min(finding.median) };
-            Event::TrainFilled { rate, is_policer: false }
-        } else {
-            Event::TrainPassed(finding.least)
-        });
-        self.proven = Some(self.rate);
-        if let Some((claim, proven)) = dispute {
-            // A link that really carried more is found to carry all of that.
-            let bar = if proven < claim { claim / AGREEMENT } else { (claim * proven).sqrt() };
-            self.is_misled = (self.rate < bar) == (proven < claim);
-        }
-        if is_over || matches!(self.state, State::Steady { .. }) {
-            self.end_probe();
-        }
-        is_fastest && !is_full && !finding.is_strained && self.rate < self.ceiling
     }
 
     /// Takes in the least that a burst has shown the link to carry. That is rough, so it counts only if it is
@@ -455,6 +364,7 @@ impl Controller {
         self.recent[0] = delivered / AGREEMENT;
         self.readings = reading.map_or(0, |_| self.readings.saturating_add(1));
         let reading = reading?;
+        self.review_loss(&reading);
         let finding = self.judge.judge(&reading);
         let is_near = |rate: f64| rate > LIGHT_LOAD * self.rate;
         if !finding.is_full && !is_near(reading.rate) {
@@ -471,8 +381,14 @@ impl Controller {
         let is_inferred = self.direction == Direction::Up && finding.dropped > 0.0;
         let bound = if is_inferred { MAX_HIDDEN * delivered } else { f64::INFINITY };
         let most = finding.most.max(last.most).min(bound).max(self.load());
+        // A slow link has too few packets for a good reading. If a faster offer has brought no more
+        // acknowledgements than trains did, their rate stands.
+        let is_raised = is_inferred && matches!(self.state, State::Startup { .. });
+        let proven = self.proven.filter(|proven| is_raised && delivered < GROWTH * proven);
+        let most = proven.map_or(most, |proven| most.min(proven.max(delivered)));
         // A link that seems to be just full, far below its rate, more likely has busy peers.
         let needed = if is_near(most) { AGREEMENT } else { GROWTH };
+        let needed = if self.sharing.is_shared() { FAIR_OVERLOAD } else { needed };
         let is_overloaded = |finding: Finding| finding.is_full && finding.overload > needed;
         // Both readings of a short flow cover some idle time, and understate the rate a little.
         let is_short = self.readings <= 2
@@ -498,6 +414,41 @@ impl Controller {
             self.unheeded = Some(rate.min(self.rate));
         }
         Some(finding)
+    }
+
+    /// Learns a loss that has begun or ended. A pace that random loss has cut is restored. A flow's first reading
+    /// does not count, since a policer's burst hides a part of its loss.
+    fn review_loss(&mut self, reading: &Reading) {
+        let (finding, counts) = (self.judge.judge(reading), reading.fair());
+        if self.judge.has_loss_ended(reading.all) {
+            self.judge.relearn_loss(counts);
+        }
+        let passed = if self.direction == Direction::Up { 1.0 } else { 1.0 - reading.all.loss() };
+        let lossy = Lossy { pace: self.rate, offered: reading.median_rate / passed, counts };
+        if finding.is_congested || !self.judge.is_excessive(reading.all.loss()) {
+            self.loss_test = LossTest::default();
+        } else if self.readings > 1
+            && let Some((counts, pace)) = self.loss_test.observe(lossy)
+        {
+            debug!(direction = ?self.direction, loss = counts.loss(), pace, "loss is random");
+            self.judge.relearn_loss(counts);
+            self.rate = self.rate.max(pace);
+        }
+    }
+
+    /// Lets a cut of the pace grow older by a period, which `had_pieces` or was idle.
+    pub fn age_cut(&mut self, had_pieces: bool) {
+        let (last, is_up) = (self.last.unwrap_or_default(), self.direction == Direction::Up);
+        if is_up && last.is_full && last.is_congested {
+            self.cut.renew();
+        }
+        // Grants add up to more than the pace, so loss on the way here does not show that it is right.
+        let is_full = last.has_queue || (is_up && last.is_full);
+        let pace = self.cut.end_period(self.rate, had_pieces && !is_full);
+        if pace != self.rate {
+            debug!(direction = ?self.direction, pace, "a cut expires");
+            (self.rate, self.full_at) = (pace, pace);
+        }
     }
 
     /// Pieces came in that period, on too few paths for a reading. A downlink needs nobody's word for
@@ -527,7 +478,12 @@ impl Controller {
         let confirm = |rate: f64| Confirm { train: confirm_gain * rate };
         let (state, rate) = match (self.state, event) {
             (Startup { .. }, Overloaded(rate)) => (STEADY, rate.min(self.offer())),
-            (Compete, Overloaded(rate)) => (Compete, rate.min(old)),
+            // If no other flow is known, the queue was the uplink's own, and competing only loses packets.
+            (Compete, Overloaded(rate))
+                if self.is_shared() || self.direction == Direction::Down =>
+            {
+                (Compete, rate.min(old))
+            }
             (_, Overloaded(rate)) => (STEADY, rate.min(old)),
 
             (Startup { best }, TrainPassed(rate) | Carried(rate) | Queued(rate)) => {
@@ -538,15 +494,27 @@ impl Controller {
                 (confirm(rate.max(DRAINING_SHARE * best)), rate.max(floor))
             }
 
-            (Confirm { train }, TrainFilled { rate, .. }) => {
-                self.is_policed = train > GROWTH * confirm_gain * rate;
+            // Behind a queue, two trains differ so much only if another flow has taken a part of the link.
+            (Confirm { .. }, TrainFilled { rate, is_policer: false })
+                if ROUTINE_GAIN * rate < old =>
+            {
+                (Startup { best: old }, old)
+            }
+            (Confirm { train }, TrainFilled { rate, is_policer }) => {
+                self.is_policed = is_policer && train > GROWTH * confirm_gain * rate;
                 (STEADY, rate.max(floor))
             }
+            (_, TrainFilled { rate, .. }) if self.sharing.is_shared() => (STEADY, rate.max(floor)),
             (_, TrainFilled { rate, .. }) if rate < AGREEMENT * floor => (STEADY, floor),
             (_, TrainFilled { rate, is_policer: false }) if rate < slow_link => (STEADY, rate),
             (Startup { .. }, TrainFilled { rate, .. }) if agree(rate, old) => (STEADY, rate),
             (Steady { .. }, TrainFilled { rate, .. }) if is_routine && rate < GROWTH * old => {
                 (STEADY, rate.min(old))
+            }
+            (Steady { .. }, TrainFilled { rate, is_policer: false })
+                if self.confidence == Confidence::Remembered && agree(rate, old) =>
+            {
+                (STEADY, rate)
             }
             // Two probes agree already, and a third train would pass the budget for padding.
             (Steady { .. }, TrainFilled { rate, is_policer: false })
@@ -558,6 +526,11 @@ impl Controller {
             (_, TrainPassed(rate)) if rate > AGREEMENT * old => (Startup { best: rate }, rate),
             (_, TrainPassed(_)) => (STEADY, old),
 
+            (Steady { calm: CALM_READINGS }, Carried(rate))
+                if rate > old.max(OUTGROWN * self.full_at) && !self.cut.is_in_force() =>
+            {
+                (Startup { best: rate }, rate)
+            }
             (Steady { calm }, Carried(rate)) if rate > WELL_USED * old => {
                 (Steady { calm: CALM_READINGS.min(calm + 1) }, old.max(rate))
             }
@@ -574,8 +547,24 @@ impl Controller {
             (Startup { .. }, _) if rate > AGREEMENT * old => Confidence::AtLeast,
             _ => self.confidence,
         };
-        if matches!(event, Overloaded(_)) {
-            self.probe = None;
+        match event {
+            Overloaded(delivered) => {
+                self.probe = None;
+                self.cut.on_delivered(delivered.min(rate));
+                let is_queued =
+                    self.direction == Direction::Up && self.last.is_some_and(|it| it.is_congested);
+                if GROWTH * rate < self.cut.shown() {
+                    let ground = if is_queued { Ground::Queue } else { Ground::Weak };
+                    self.cut.on_overload(ground, rate);
+                }
+            }
+            TrainPassed(delivered) | Carried(delivered) | Queued(delivered) => {
+                self.cut.on_delivered(delivered.min(rate));
+            }
+            TrainFilled { .. } => {}
+        }
+        if matches!(event, Overloaded(_) | TrainFilled { .. } | Queued(_)) {
+            self.full_at = rate;
         }
         self.state = state;
         self.rate = plausible(rate);

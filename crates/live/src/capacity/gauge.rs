@@ -5,8 +5,7 @@ use std::time::Duration;
 use super::burst::{BurstMeter, PeakMeter};
 use super::controller::{Controller, Flow};
 use super::meter::{Meter, Reading, median};
-use super::spell::Spell;
-use super::{Direction, PADDED_BYTES, PERIOD, STANDING_QUEUE, Sample};
+use super::{PADDED_BYTES, PERIOD, STANDING_QUEUE, Sample};
 use crate::{IndexSet, PeerId, Time};
 
 /// This many of a flow's first pieces say whether a queue was there before them.
@@ -17,7 +16,6 @@ pub(super) struct Gauge {
     /// Present while a burst is under way.
     pub burst: Option<BurstMeter>,
     peak: PeakMeter,
-    spell: Spell,
     pub controller: Controller,
     /// The bytes that have arrived, or been acknowledged, since the period began.
     delivered_bytes: usize,
@@ -39,7 +37,6 @@ impl Gauge {
             meter: Meter::new(),
             burst: None,
             peak: PeakMeter::default(),
-            spell: Spell::default(),
             controller,
             delivered_bytes: 0,
             began_at: now,
@@ -53,10 +50,6 @@ impl Gauge {
     pub fn observe(&mut self, peer: PeerId, sample: Sample) {
         self.delivered_bytes += sample.bytes;
         self.meter.observe(peer, sample);
-        // What arrives needs nobody's word, so a downlink's estimate climbs back by itself.
-        if self.controller.direction() == Direction::Up {
-            self.spell.observe(sample);
-        }
         if let Some(burst) = &mut self.burst {
             burst.observe(peer, sample);
         }
@@ -108,10 +101,5 @@ impl Gauge {
         }
         self.queue = reading.map_or(Duration::ZERO, |reading| reading.queue);
         self.is_dropping = finding.is_some_and(|finding| finding.dropped > 0.0);
-        let is_heavy = |loss| self.controller.judge().is_heavy(loss);
-        if let Some(before) = self.spell.review(now, (self.controller.rate(), self.queue), is_heavy)
-        {
-            self.controller.search_up_to(before);
-        }
     }
 }

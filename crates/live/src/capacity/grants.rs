@@ -25,10 +25,12 @@ use super::meter::{Meter, median};
 use super::{PERIOD, STANDING_QUEUE, Tuning};
 use crate::signal::Demand;
 use crate::tunable::millis;
-use crate::{PeerId, Time, seconds};
+use crate::{PeerId, Time};
 
 /// How often the level is reconsidered.
 const STEP: Duration = Duration::from_millis(50);
+/// A queue in front of the downlink spares no path. One that spares one path in this many is elsewhere.
+const SPARED_PART: usize = 4;
 /// The share of the downlink granted to a proposer that is no provider or lane-mate.
 const PROPOSER_SHARE: f64 = 0.5;
 /// A share that is not renewed ends after this long. Housekeeping renews it several times meanwhile.
@@ -106,6 +108,8 @@ pub(super) struct Grants {
     /// The latest delay on each path, in this step.
     delays: BTreeMap<PeerId, Duration>,
     queue: Duration,
+    /// The part of that which is in front of this downlink.
+    own_queue: Duration,
     /// The downlink's rate at the last tick.
     rate: f64,
     /// What the link may be offered whatever its estimate, from when a block would be late until none flows.
@@ -125,6 +129,7 @@ impl Grants {
             mark: (Time::ZERO, 0),
             delays: BTreeMap::new(),
             queue: Duration::ZERO,
+            own_queue: Duration::ZERO,
             rate: 0.0,
             reach: None,
         }
@@ -164,9 +169,10 @@ impl Grants {
         }
     }
 
-    /// The delay that most paths show.
-    pub fn queue(&self) -> Duration {
-        self.queue
+    /// The delay that most paths show, unless several are spared. It is then in front of the others' uplinks,
+    /// and their senders must hear of it.
+    pub fn own_queue(&self) -> Duration {
+        self.own_queue
     }
 
     pub fn on_demand(&mut self, now: Time, peer: PeerId, demand: Demand) {
@@ -260,8 +266,12 @@ impl Grants {
         self.debts.values_mut().for_each(|debt| *debt *= kept);
         self.debts.retain(|_, debt| *debt > 0.1);
         let delays = std::mem::take(&mut self.delays).into_iter();
-        let queue = median(delays.filter(|it| is_picked(it.0)).map(|it| it.1.as_secs_f64()));
-        self.queue = queue.map_or(Duration::ZERO, seconds);
+        let mut delays = Vec::from_iter(delays.filter(|it| is_picked(it.0)).map(|it| it.1));
+        delays.sort_unstable();
+        let part = |part| Some(delays[delays.len().checked_sub(1)? / part]);
+        let (queue, least) = (part(2), part(SPARED_PART).unwrap_or_default());
+        self.queue = queue.unwrap_or_default();
+        self.own_queue = if self.queue > least + STANDING_QUEUE { least } else { self.queue };
 
         if let Some(reach) = self.reach.as_mut().filter(|_| queue.is_some()) {
             let is_full = self.queue > STANDING_QUEUE || is_dropping;

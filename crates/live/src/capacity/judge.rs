@@ -19,10 +19,12 @@ const HEAVY_LOSS: f64 = 0.13;
 const LOSS_PACKETS: f64 = 1000.0;
 /// It is roughly known after this many.
 const KNOWN_PACKETS: f64 = 100.0;
-/// Beyond this share, loss is never taken to be usual.
-const MAX_USUAL_LOSS: f64 = 0.35;
+/// Light traffic teaches no higher loss than this, and margins allow for no more.
+pub(super) const MAX_LIGHT_LOSS: f64 = 0.35;
+/// Nothing is known of a link that loses more than this.
+const MAX_USUAL_LOSS: f64 = 0.8;
 /// A queue that is shorter than this may be the senders' own bursts.
-const MIN_QUEUE: Duration = Duration::from_millis(10);
+pub(super) const MIN_QUEUE: Duration = Duration::from_millis(10);
 
 /// What a reading says about the link. Rates are in bytes a second.
 #[derive(Clone, Copy, Debug, Default)]
@@ -39,6 +41,8 @@ pub(super) struct Finding {
     pub dropped: f64,
     pub is_full: bool,
     pub has_queue: bool,
+    /// Whether the median path met a standing queue, in either direction.
+    pub is_congested: bool,
     /// Whether the median path met a standing queue or heavy loss, whatever the reference paths say.
     pub is_strained: bool,
 }
@@ -46,11 +50,13 @@ pub(super) struct Finding {
 pub(super) struct Judge {
     direction: Direction,
     usual: LossCounts,
+    /// The most that the usual loss is taken to be.
+    most: f64,
 }
 
 impl Judge {
     pub fn new(direction: Direction) -> Self {
-        Self { direction, usual: LossCounts::default() }
+        Self { direction, usual: LossCounts::default(), most: MAX_LIGHT_LOSS }
     }
 
     /// Takes in the loss of packets that passed while the link was not full.
@@ -60,8 +66,22 @@ impl Judge {
         self.usual = LossCounts { sent: self.usual.sent * kept, lost: self.usual.lost * kept };
     }
 
+    /// This loss has proved to be random, so it replaces what was learnt before.
+    pub fn relearn_loss(&mut self, counts: LossCounts) {
+        self.usual = LossCounts::default();
+        self.learn_loss(counts);
+        self.most = counts.loss().clamp(MAX_LIGHT_LOSS, MAX_USUAL_LOSS);
+    }
+
+    /// True if these packets lost so much less than usual that a spell of loss must have ended.
+    pub fn has_loss_ended(&self, counts: LossCounts) -> bool {
+        let expected = self.usual_loss() * counts.sent;
+        self.usual_loss() > HEAVY_LOSS
+            && counts.lost < (expected / 3.0).min(expected - 4.0 * expected.sqrt())
+    }
+
     pub fn usual_loss(&self) -> f64 {
-        self.usual.loss().min(MAX_USUAL_LOSS)
+        self.usual.loss().min(self.most)
     }
 
     /// The share of packets that is lost beyond the usual.
@@ -69,7 +89,11 @@ impl Judge {
         ((loss - self.usual_loss()) / (1.0 - self.usual_loss())).max(0.0)
     }
 
-    pub fn is_heavy(&self, loss: f64) -> bool {
+    pub fn is_excessive(&self, loss: f64) -> bool {
+        self.excess(loss) > 2.0 * FULL_LOSS
+    }
+
+    fn is_heavy(&self, loss: f64) -> bool {
         self.excess(loss) > HEAVY_LOSS
     }
 
@@ -103,6 +127,7 @@ impl Judge {
             dropped,
             is_full,
             has_queue,
+            is_congested: reading.median_queue.max(reading.round_trip_queue) > STANDING_QUEUE,
             is_strained: reading.median_queue > STANDING_QUEUE
                 || self.is_heavy(reading.median_loss),
         }

@@ -39,6 +39,8 @@ pub(super) struct Reading {
     pub median_loss: f64,
     /// The queue that the median of them met last.
     pub median_queue: Duration,
+    /// The same over their round trips.
+    pub round_trip_queue: Duration,
     /// How many times further apart packets arrived than they were sent. Above 1, a queue grows.
     pub dispersion: f64,
     /// The queue that the reference paths met last.
@@ -209,6 +211,9 @@ impl Meter {
         reading.median_rate = median(heard.iter().map(|(_, tally)| tally.link_rate()))?;
         reading.median_loss = median(heard.iter().map(|(_, tally)| tally.counts.loss()))?;
         reading.median_queue = median_queue(heard.iter().map(|(path, _)| &**path))?;
+        let delays = heard.iter().filter_map(|(path, _)| path.last);
+        reading.round_trip_queue =
+            seconds(median(delays.map(|it| it.round_trip_queue.as_secs_f64()))?);
         heard.sort_by(|(a, _), (b, _)| b.score.total_cmp(&a.score));
         heard.truncate((reference_share * heard.len() as f64).ceil() as usize);
         // Liars can attract the load and be most of the paths, but they cannot hide the honest few.

@@ -8,26 +8,34 @@
 //! |---|---|
 //! | `meter` | what the link did, from the paths that can be believed |
 //! | `judge` | whether it was full |
-//! | `controller` | its rate, and what it is offered next |
-//! | `spell` | whether loss had another cause than an overload |
-//! | `gauge` | nothing; it joins those four for one direction |
+//! | `controller` | its pace, and what it is offered next |
+//! | `cut` | when a lowered pace returns, and the capacity that peers are told |
+//! | `loss` | whether loss has another cause than an overload |
+//! | `plateau` | whether a train that filled the link has found its rate |
+//! | `sharing` | whether another flow keeps a queue there |
+//! | `gauge` | nothing; it joins all those for one direction |
 //! | `prober` | when trains run, and with whose help |
 //! | `burst` | what a link carries that is faster than any paced train |
 //! | `trains` | the padding that goes out, and what peers may ask for |
 //! | `grants` | each peer's share of the downlink |
+//! | `cpu` | the most that the node claims of its link, if its cores carry less |
 //! | `queries` | what other parts are told: the estimates, the delays and the rate at which to send |
 //!
 //! This part owns both estimates and all grants. It knows other parts only by a [`View`].
 
 mod burst;
 mod controller;
+mod cpu;
+mod cut;
 mod gauge;
 mod grants;
 mod judge;
+mod loss;
 mod meter;
+mod plateau;
 mod prober;
 mod queries;
-mod spell;
+mod sharing;
 #[cfg(test)]
 mod tests;
 mod trains;
@@ -35,6 +43,7 @@ mod trains;
 use std::time::Duration;
 
 use self::controller::{Controller, Flow};
+use self::cpu::Cpu;
 use self::gauge::Gauge;
 use self::grants::Grants;
 use self::prober::{MAX_HELPERS, Prober};
@@ -119,6 +128,9 @@ pub(crate) struct Sample {
     pub sent_at: Time,
     /// How much longer than its best the path took for that packet.
     pub queue: Duration,
+    /// For an acknowledgement: how much longer than its best the round trip has been of late. A receiver leaves
+    /// out of `queue` what most of its paths show, and that may be in front of its senders' uplinks.
+    pub round_trip_queue: Duration,
     /// All the bytes that this node had sent, or had received, up to that packet.
     pub link_bytes: u64,
 }
@@ -178,6 +190,7 @@ pub(crate) struct Capacity {
     /// By direction.
     gauges: [Gauge; 2],
     grants: Grants,
+    cpu: Cpu,
     ceiling: DownlinkCeiling,
     /// Into how many parts that is divided for peers' trains.
     parts: usize,
@@ -186,8 +199,8 @@ pub(crate) struct Capacity {
     received_bytes: u64,
     /// Whether a block needs the link, so that no train may run.
     is_reserved: bool,
-    /// Whether a backlog looks for more room in the place of trains.
-    is_reaching: bool,
+    /// Whether traffic is held back by the uplink's pace, while the cap leaves no room for trains.
+    is_unprobed: bool,
     /// True if every contact is within [`LOCAL_RTT`].
     is_local: bool,
     /// Until when the uplink's readings tell of this node's own seeds. Later ones tell of relaying.
@@ -217,13 +230,14 @@ impl Capacity {
                 gauge(Direction::Down, config.remembered.map(|rates| rates.down), config.max_down),
             ],
             grants: Grants::new(tuning),
+            cpu: Cpu::new(),
             ceiling: DownlinkCeiling::new(config.max_down),
             parts: MAX_HELPERS,
             prober: Prober::new(cx, tuning, config.has_run),
             trains: Trains::new(),
             received_bytes: 0,
             is_reserved: false,
-            is_reaching: false,
+            is_unprobed: false,
             is_local: false,
             own_until: Time::ZERO,
             delays: [Duration::ZERO; 2],
@@ -247,6 +261,13 @@ impl Capacity {
                 gauge.controller.falsify(factor);
             }
         }
+    }
+
+    /// The host has had this `load` on its CPU since it last said.
+    pub fn on_cpu_load(&mut self, cx: &Cx, load: f64, slot: Duration) {
+        let bytes = cx.counters.sent_bytes.total() + self.received_bytes;
+        let rates = self.rates();
+        self.cpu.observe(cx.now, load, bytes, slot, rates.up.max(rates.down));
     }
 
     pub fn on_demand(&mut self, now: Time, peer: PeerId, demand: Demand) {
@@ -277,6 +298,7 @@ impl Capacity {
     /// So many `others` may have a link. If they are few their parts are larger, or no train of theirs could
     /// show a link's rate. Those that are `linked` are told if their parts have shrunk.
     pub fn set_others(&mut self, cx: &mut Cx, others: usize, linked: &[PeerId]) {
+        self.trains.set_many_peers(cx.now, others > MAX_HELPERS);
         let before = std::mem::replace(&mut self.parts, others.clamp(1, MAX_HELPERS));
         if self.parts > before {
             linked.iter().for_each(|&peer| self.on_link_up(cx, peer));
@@ -394,7 +416,7 @@ impl Capacity {
         if may_search && view.has_backlog {
             self.prober.on_backlog(now, uplink);
         }
-        self.is_reaching = self.prober.review_cap(now, view, uplink);
+        self.is_unprobed = view.is_capped && view.is_held_back;
         let is_searching = may_search && self.prober.is_searching(uplink);
         self.is_reserved = (view.is_proposing || is_busy) && !is_searching;
         if self.is_reserved {
@@ -449,7 +471,14 @@ impl Capacity {
                 0 if view.is_proposing => Flow::AtTurn,
                 _ => Flow::Relayed,
             };
+            if gauge.meter.recent(now).next().is_some() {
+                let is_probing = self.prober.deadline() != Time::NEVER;
+                let is_busy = view.live_block_bytes > 0 || !carriers.is_empty() || is_probing;
+                gauge.controller.on_queue(self.delays[direction as usize], is_busy);
+            }
+            gauge.controller.claim_share(view.live_block_bytes);
             gauge.end_period(now, reading, flow, !is_up || view.is_proposing);
+            gauge.controller.age_cut(!carriers.is_empty());
             if flow == Flow::Own && reading.is_none() && !carriers.is_empty() {
                 gauge.controller.on_unread_arrivals();
             }

@@ -12,10 +12,10 @@ use rustc_hash::FxHashMap;
 use tracing::debug;
 
 use super::burst::{BURST_BYTES, BURST_SPAN, BurstMeter};
-use super::controller::{State, agree};
+use super::controller::agree;
 use super::meter::median;
 use super::trains::{LONGEST_TRAIN, PADDED_BYTES, Trains};
-use super::{Contact, Direction, Gauge, Tuning, View};
+use super::{Contact, Direction, Gauge, Tuning};
 use crate::cx::Cx;
 use crate::tunable::millis;
 use crate::wire::Message;
@@ -46,10 +46,6 @@ const CREDIT: Duration = Duration::from_secs(60);
 /// A backlog has the uplink probed this long after its last train, which takes 4% of a fast link. A policer
 /// earns no longer wait, since heavy loss that has just ended looks the same.
 const BACKLOG_WAIT: Duration = Duration::from_secs(4);
-/// A cap that has lasted for this long is more than one block's, and may never leave time for a train.
-const LONG_CAP: Duration = Duration::from_secs(10);
-/// Real traffic then looks for more room: first after [`BACKLOG_WAIT`], and after twice as long each time, up to this.
-const LONGEST_DOUBT_WAIT: Duration = Duration::from_secs(32);
 /// A train of which fewer packets were read says nothing. They may be control packets that a queue has bunched.
 const MIN_READ_PACKETS: f64 = 4.0;
 /// Allowed for a helper to wake up and to answer.
@@ -81,6 +77,7 @@ struct Trial {
     /// Only they have a say on it, so nobody gains one by sending unasked.
     helpers: Vec<PeerId>,
     bytes: f64,
+    span: Duration,
     is_fastest: bool,
     read_at: Time,
 }
@@ -94,10 +91,6 @@ pub(super) struct Prober {
     trial: Option<Trial>,
     /// When a backlog may next start a probe.
     backlog_at: Time,
-    /// When the upload last had no cap.
-    uncapped_at: Time,
-    /// When the estimate was last doubted for want of trains, and how long the next must wait.
-    doubted: (Time, Duration),
     /// The peers that take only slow trains. There is one entry for each link at most.
     limits: FxHashMap<PeerId, f64>,
 }
@@ -124,8 +117,6 @@ impl Prober {
             schedules: [schedule; 2],
             trial: None,
             backlog_at: Time::ZERO,
-            uncapped_at: cx.now,
-            doubted: (cx.now, BACKLOG_WAIT),
             limits: FxHashMap::default(),
         }
     }
@@ -165,22 +156,6 @@ impl Prober {
         }
     }
 
-    /// A node whose turns follow each other closely can send no train, so a low guess or a spell of loss would
-    /// hold its backlog back for good. Real traffic looks for more room instead. Says whether it does.
-    pub fn review_cap(&mut self, now: Time, view: &View, uplink: &mut Gauge) -> bool {
-        if !view.is_capped {
-            self.uncapped_at = now;
-        }
-        let (at, wait) = self.doubted;
-        let is_held_back = view.is_held_back && now - self.uncapped_at >= LONG_CAP;
-        if is_held_back && now - at >= wait && uplink.controller.doubt() {
-            let is_new = now - at > 2 * LONGEST_DOUBT_WAIT;
-            let wait = if is_new { BACKLOG_WAIT } else { LONGEST_DOUBT_WAIT.min(2 * wait) };
-            self.doubted = (now, wait);
-        }
-        is_held_back && matches!(uplink.controller.state(), State::Startup { .. })
-    }
-
     /// Whether the `uplink`'s first probe is over.
     pub fn has_probed(&self, uplink: &Gauge) -> bool {
         self.schedules[Direction::Up as usize].probes > 0 && uplink.controller.train().is_none()
@@ -210,7 +185,9 @@ impl Prober {
         for direction in [Direction::Up, Direction::Down] {
             let gauge = &mut gauges[direction as usize];
             let schedule = &mut self.schedules[direction as usize];
-            let is_unsure = !agree(schedule.expected, schedule.found)
+            // Other nodes' probes can only have lowered a reading, and a returning node has blocks to fetch.
+            let has_risen = self.is_returning && schedule.found > schedule.expected;
+            let is_unsure = (!agree(schedule.expected, schedule.found) && !has_risen)
                 || gauge.controller.confidence() == Confidence::Guess;
             // Only a costly probe gets past a policer's burst, so such a link is left to its traffic.
             let is_routine = !gauge.controller.is_policed()
@@ -286,7 +263,7 @@ impl Prober {
         gauge.burst = is_burst.then(|| BurstMeter::new(start, direction, &peers));
         // A train at twice the link's rate leaves a queue as long as itself.
         let read_at = cx.now + farthest + 2 * span + SLACK;
-        Some(Trial { direction, helpers: peers, bytes, is_fastest: rate < wanted, read_at })
+        Some(Trial { direction, helpers: peers, bytes, span, is_fastest: rate < wanted, read_at })
     }
 
     fn read(&mut self, cx: &mut Cx, trial: &Trial, gauge: &mut Gauge) {
@@ -319,7 +296,7 @@ impl Prober {
         // Helpers refuse when they are busy, and the few that are left may be liars.
         let reading = reading.filter(|reading| 2 * reading.paths >= trial.helpers.len());
         let reading = reading.filter(|reading| reading.all.sent >= MIN_READ_PACKETS);
-        let has_room = gauge.controller.on_train(reading, trial.is_fastest);
+        let has_room = gauge.controller.on_train(reading, trial.span, trial.is_fastest);
         let schedule = &mut self.schedules[trial.direction as usize];
         schedule.turnout = reading.map_or(1.0, |it| it.paths as f64 / trial.helpers.len() as f64);
         schedule.is_burst_due = has_room && !schedule.is_for_backlog;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::controller::State;
 use super::gauge::Gauge;
+use super::judge::MAX_LIGHT_LOSS;
 use super::{Capacity, Direction, FAST_LINK, Intake, STANDING_QUEUE};
 use crate::tunable::millis;
 use crate::{Confidence, LinkRates, PeerId, Time};
@@ -14,11 +15,9 @@ pub(super) const DRAINING_TIME: Duration = Duration::from_millis(800);
 pub(super) const MIN_GAIN: f64 = 0.85;
 /// A proposer that competes with other flows yields only to a queue that is longer than this.
 const COMPETING_QUEUE: Duration = Duration::from_millis(90);
-/// A backlog that looks for more room goes by this many times the estimate. It takes nine tenths of that.
-const REACHING_GAIN: f64 = 1.4;
 
 impl Capacity {
-    /// What the uplink is believed to carry.
+    /// The uplink's pace: what it is believed to carry at present.
     pub fn uplink(&self) -> f64 {
         self.up().controller.rate()
     }
@@ -33,13 +32,14 @@ impl Capacity {
         self.up().controller.load()
     }
 
-    /// What the scavenger takes it to carry.
+    /// What the scavenger takes it to carry. Where no train can run, a backlog has to find the link's rate.
     pub fn scavengers_uplink(&self) -> f64 {
-        let gain = if self.is_reaching { REACHING_GAIN } else { 1.0 };
-        (gain * self.uplink()).min(self.up().controller.ceiling())
+        let controller = &self.up().controller;
+        let is_unknown = matches!(controller.state(), State::Startup { .. });
+        if is_unknown && self.is_unprobed { controller.offer() } else { controller.rate() }
     }
 
-    /// What the downlink is believed to carry.
+    /// The downlink's pace: what it is believed to carry at present.
     pub fn downlink(&self) -> f64 {
         self.down().controller.rate()
     }
@@ -56,7 +56,7 @@ impl Capacity {
 
     /// The share of its packets that are lost while the uplink is not full.
     pub fn usual_loss(&self) -> f64 {
-        self.up().controller.judge().usual_loss()
+        self.up().controller.judge().usual_loss().min(MAX_LIGHT_LOSS)
     }
 
     /// The queue in front of the uplink, as far as all who are being sent to agree on it. They may lie, so
@@ -112,15 +112,38 @@ impl Capacity {
         self.down().controller.confidence()
     }
 
+    /// The capacity of each direction. A cut of the pace reaches it only by lasting for seconds.
     pub fn rates(&self) -> LinkRates {
-        LinkRates { up: self.uplink(), down: self.downlink() }
+        LinkRates { up: self.up().controller.capacity(), down: self.down().controller.capacity() }
     }
 
     /// The rates to tell peers. A guess at the downlink is left out: proposers size what they risk by
     /// their receivers' downlinks, and ours may be far slower.
     pub fn advertised(&self) -> LinkRates {
         let is_guess = self.down_confidence() == Confidence::Guess;
-        LinkRates { up: self.uplink(), down: if is_guess { 0.0 } else { self.downlink() } }
+        let (LinkRates { up, down }, most) = (self.rates(), self.cpu.limit());
+        LinkRates { up: up.min(most), down: if is_guess { 0.0 } else { down.min(most) } }
+    }
+
+    /// The recent load on the CPU, from 0 to 1.
+    pub fn cpu_load(&self) -> f64 {
+        self.cpu.load()
+    }
+
+    /// What the CPU carries, if that is less than one direction of the link does.
+    pub fn cpu_limit(&self) -> Option<f64> {
+        let LinkRates { up, down } = self.rates();
+        Some(self.cpu.limit()).filter(|&limit| limit < up.max(down))
+    }
+
+    /// True if spare packets would cost time on the CPU, however idle the link is.
+    pub fn is_cpu_short(&self) -> bool {
+        self.cpu_limit().is_some()
+    }
+
+    /// True if another flow, such as TCP's, keeps a queue in front of the uplink.
+    pub fn is_uplink_shared(&self) -> bool {
+        self.up().controller.is_shared()
     }
 
     /// The rate at which to send now: the controller's offer, corrected to keep the queue short.
@@ -140,7 +163,7 @@ impl Capacity {
 
     pub fn intake(&self, now: Time, peer: PeerId) -> Intake {
         let grant = self.grants.grant(now, peer, self.downlink_offer()) * self.ceiling.scale(now);
-        Intake { grant, own_queue: self.grants.queue() }
+        Intake { grant, own_queue: self.grants.own_queue() }
     }
 
     /// When [`tick`](Self::tick) next has a train to read.

@@ -141,21 +141,21 @@ fn after_a_spell(has_backlog: bool, has_ended: bool) -> Model {
 }
 
 #[test]
-fn a_node_that_is_always_capped_recovers_from_a_spell_if_it_has_a_backlog() {
-    assert_close(&after_a_spell(false, true), 0.05..0.15);
+fn a_node_that_is_always_capped_recovers_from_a_spell_with_or_without_a_backlog() {
+    assert_close(&after_a_spell(false, true), 0.8..1.25);
     assert_close(&after_a_spell(true, true), 0.8..1.25);
     assert_close(&after_a_spell(true, false), 0.8..1.25);
 }
 
 #[test]
-fn so_it_does_at_once_from_a_spell_of_random_loss_however_many_came_before() {
+fn a_spell_of_random_loss_leaves_its_pace_whole_however_many_came_before() {
     for loss in [0.3, 0.55] {
         let mut model = measured(Model::new(Up, 20.0, QUEUE, 1));
         (model.view.is_capped, model.view.is_proposing, model.view.is_seeding) = (true, true, true);
         for _ in 0..3 {
             model.link.loss = loss;
             model.send(ms(4000), |_| 0.8);
-            assert_close(&model, 0.0..0.5);
+            assert_close(&model, 0.8..1.25);
             model.link.loss = 0.0;
             model.send(ms(5000), |_| 0.8);
             assert_close(&model, 0.8..1.25);
@@ -258,6 +258,16 @@ fn blocks_follow_a_link_that_halves_and_doubles() {
         for kind in [QUEUE, Kind::Queue(0.005), Kind::Policer(0.05)] {
             let mut model = measured(Model::new(direction, 25.0, kind, 0));
             model.link.rate /= 2.0;
+            model.view.live_block_bytes = u64::MAX;
+            model.send(ms(1200), |_| 1.0);
+            assert_close(&model, 0.8..1.25);
+            // Loss alone may have been an outage, so that cut expires. It holds once it has returned.
+            model.send(ms(400), |_| 1.0);
+            model.view.live_block_bytes = 0;
+            model.idle(ms(4400));
+            if matches!(kind, Kind::Queue(0.1)) {
+                assert_close(&model, 0.8..1.25);
+            }
             model.block();
             assert_close(&model, 0.8..1.25);
             model.link.rate *= 2.0;

@@ -4,7 +4,7 @@
 //! counted in seconds of the uplink. There is one train, and one allowance, for each link at most,
 //! and one train of this node's own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rand::Rng;
@@ -29,6 +29,40 @@ const PEER_SHARE: f64 = ALL_SHARE / 16.0;
 /// Both allowances save up for this long. That makes 10 s of the uplink, which is what a slow node
 /// needs to serve its fast peers' first probes.
 const SAVED_FOR: Duration = Duration::from_secs(2000);
+/// Among many peers, which can do without this node's help, their trains take this much of the uplink in any minute.
+/// With its own routine train that stays under a hundredth. Trains are exempt while a new network measures its links.
+const MINUTE: Duration = Duration::from_secs(60);
+const SECOND: Duration = Duration::from_secs(1);
+const MINUTE_SHARE: f64 = 0.007;
+const FIRST_PROBES: Duration = Duration::from_secs(30);
+
+/// What peers' trains have taken lately.
+struct LastMinute {
+    counts_from: Time,
+    /// Seconds of the uplink, with one entry for each second at most.
+    costs: VecDeque<(Time, f64)>,
+}
+
+impl LastMinute {
+    fn new(now: Time) -> Self {
+        Self { counts_from: now + FIRST_PROBES, costs: VecDeque::new() }
+    }
+
+    /// Whether the minute has room for a train that takes so many seconds of the uplink.
+    fn has_room(&mut self, now: Time, cost_s: f64) -> bool {
+        self.costs.retain(|&(at, _)| now - at < MINUTE + 2 * SECOND);
+        let spent: f64 = self.costs.iter().map(|&(_, cost_s)| cost_s).sum();
+        now < self.counts_from || spent + cost_s <= MINUTE_SHARE * MINUTE.as_secs_f64()
+    }
+
+    fn count(&mut self, now: Time, cost_s: f64) {
+        match self.costs.back_mut() {
+            _ if now < self.counts_from => {}
+            Some((at, sum)) if now - *at < SECOND => *sum += cost_s,
+            _ => self.costs.push_back((now, cost_s)),
+        }
+    }
+}
 
 struct Train {
     /// It goes to each of these in turn.
@@ -99,6 +133,8 @@ pub(super) struct Trains {
     /// In microseconds of the uplink. A peer's allowance outlives its link.
     allowances: BTreeMap<PeerId, Bucket>,
     allowance_of_all: Bucket,
+    /// Absent among few peers.
+    last_minute: Option<LastMinute>,
 }
 
 impl Trains {
@@ -107,7 +143,14 @@ impl Trains {
             running: BTreeMap::new(),
             allowances: BTreeMap::new(),
             allowance_of_all: Bucket::new(ALL_SHARE * 1e6, SAVED_FOR),
+            last_minute: None,
         }
+    }
+
+    /// Among many peers it keeps to a budget for each minute, from some time after it first has so many.
+    pub fn set_many_peers(&mut self, now: Time, are_many: bool) {
+        let minute = self.last_minute.take().unwrap_or_else(|| LastMinute::new(now));
+        self.last_minute = are_many.then_some(minute);
     }
 
     /// Starts this node's own train, which is spread evenly over `peers`. It has the uplink to itself.
@@ -141,11 +184,13 @@ impl Trains {
         let own = own.or_insert_with(|| Bucket::new(PEER_SHARE * 1e6, SAVED_FOR));
         if self.running.contains_key(&None)
             || self.allowance_of_all.free_at() > now
+            || self.last_minute.as_mut().is_some_and(|it| !it.has_room(cx.now, cost_us / 1e6))
             || !own.try_spend(now, (cost_us / weight) as usize + 1)
         {
             return cx.count_drop(Dropped::Train);
         }
         self.allowance_of_all.spend(now, cost_us as usize);
+        self.last_minute.iter_mut().for_each(|it| it.count(cx.now, cost_us / 1e6));
         self.running.insert(Some(peer), train);
     }
 

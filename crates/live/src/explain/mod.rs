@@ -22,6 +22,8 @@ use crate::{BlobHeader, BlockId, Confidence, Content, Membership, Output, PeerId
 const MAX_RECORDS: usize = 8192;
 /// A proposer has two roots in a slot at most, unless a client asks for others. Further ones get no record.
 const MAX_ROOTS: usize = 4;
+/// From this load on, packets wait for the CPU.
+const FULL_CPU: f64 = 0.9;
 /// So many peers are named for each lane, and so many steps of repair listed. The rest are counted.
 const MAX_PEERS: usize = 4;
 const MAX_REPAIRS: usize = 32;
@@ -134,6 +136,8 @@ struct Record {
     /// How long it has waited behind other blocks, and when it was last seen to.
     held_up: Duration,
     held_up_at: Time,
+    /// How long the CPU was full while it travelled.
+    cpu_full: Duration,
     /// The estimate of that direction of the link, when it began.
     link: (f64, Confidence),
     has_verdict: bool,
@@ -146,9 +150,21 @@ pub(crate) struct Records {
     blocks: BTreeMap<BlockId, Box<Record>>,
     /// The keys of the records, by root.
     roots: BTreeSet<(Root, BlockId)>,
+    /// When the load on the CPU was last told.
+    cpu_told_at: Time,
 }
 
 impl Records {
+    /// Counts the time since the last report against the blocks that are under way, if the CPU was full.
+    pub fn on_cpu_load(&mut self, now: Time, load: f64) {
+        let since = std::mem::replace(&mut self.cpu_told_at, now);
+        if load >= FULL_CPU {
+            for record in self.blocks.values_mut().filter(|record| !record.has_verdict) {
+                record.cpu_full += now - since.max(record.began_at);
+            }
+        }
+    }
+
     /// The latest block of a root that has a record.
     pub fn latest(&self, root: Root) -> Option<BlockId> {
         let (first, last) = BlockId::in_slots(0..=Slot::MAX).into_inner();
@@ -318,6 +334,7 @@ impl Record {
             stalled: Duration::ZERO,
             held_up: Duration::ZERO,
             held_up_at: Time::ZERO,
+            cpu_full: Duration::ZERO,
             link: (0.0, Confidence::default()),
             has_verdict: false,
             steps: Vec::new(),

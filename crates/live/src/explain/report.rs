@@ -117,7 +117,7 @@ pub enum Bound {
     OtherBlocks,
     /// The wait for the first chunk, which is mostly distance.
     Path,
-    /// This node's CPU.
+    /// This node's CPU: the rebuild took longest, or the CPU was full for most of the time.
     Cpu,
     /// The holders that it asked by name.
     Holders,
@@ -317,7 +317,9 @@ impl Record {
             Origin::Own if self.was_link_full() => Bound::Uplink,
             Origin::Own => Bound::Entries,
             _ if self.first.is_none() && self.at(Step::Gathered).is_some() => Bound::Disk,
-            _ if cpu > transfer.max(wait) => Bound::Cpu,
+            _ if cpu > transfer.max(wait) || 2 * self.cpu_full > wait + transfer + cpu => {
+                Bound::Cpu
+            }
             Origin::Followed => Bound::Upstreams,
             _ if is_much(self.held_up) => Bound::OtherBlocks,
             Origin::Live if is_much(self.stalled(now)) => Bound::Stall,

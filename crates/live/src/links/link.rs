@@ -33,8 +33,9 @@ const SILENT_PROBES: u32 = 3;
 const SILENT_AFTER: Duration = Duration::from_millis(400);
 /// Probes back off to this.
 const MAX_PROBE_GAP: Duration = Duration::from_secs(1);
-/// Packet numbers are 16 bits on the wire, and must not be ambiguous.
-const MAX_IN_FLIGHT: usize = 8192;
+/// Packet numbers are 16 bits on the wire, and must not be ambiguous, so this is under half of them. It carries
+/// 150 MB/s over a round trip of 0.28 s.
+const MAX_IN_FLIGHT: usize = 30_000;
 /// One that has changed by this factor, as it does when it begins or ends, is told even to an idle peer.
 const GRANT_LEAP: f64 = 4.0;
 /// A grant, in bytes a second, is never taken to be less, so that the loss of a better one stalls no link
@@ -485,6 +486,8 @@ impl Link {
                 Cargo::Piece(_) | Cargo::Padding => {}
             }
         });
+        settled.round_trip_queue =
+            self.recent_rtt().unwrap_or_default().saturating_sub(self.rtt().unwrap_or_default());
         self.window = self.queued.with_path(now, grant, self.rtt().unwrap_or_default());
         if progress {
             self.unanswered = 0;

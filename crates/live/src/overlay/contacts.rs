@@ -68,6 +68,8 @@ pub(crate) struct Contacts {
     by_lane: Vec<Vec<Contact>>,
     /// The last report of each connected member.
     loads: FxHashMap<PeerId, Load>,
+    /// The members that are believed beyond the usual cap, with their [deliveries](crate::scores::Scores::deliveries).
+    earned: FxHashMap<PeerId, u32>,
     /// Each lane's live uplink.
     uplinks: Vec<f64>,
     /// Each lane's part of the live uplink, which is the part of a block that it should carry.
@@ -139,8 +141,9 @@ impl Contacts {
         self.my_lane().map_or(0, |lane| self.room(lane, view.rates.up))
     }
 
-    fn room(&self, lane: usize, uplink: f64) -> usize {
-        let fair = uplink.min(self.cost.max_uplink) / self.cost.mean_uplink / self.share(lane);
+    /// The room of a member that `claims` this uplink. Its subscribers may have seen it earn more than this node has.
+    fn room(&self, lane: usize, claims: f64) -> usize {
+        let fair = self.cost.believed(claims, u32::MAX) / self.cost.mean_uplink / self.share(lane);
         (self.cost.tuning.max_load * fair) as usize + MIN_ROOM
     }
 
@@ -196,8 +199,8 @@ impl Contacts {
 
     /// What a member has to offer, in bytes a second, as far as its claim is believed.
     pub fn uplink(&self, peer: PeerId) -> f64 {
-        let claim = self.loads.get(&peer).map(|load| f64::from(load.uplink_kb_per_s) * 1e3);
-        claim.map_or(self.cost.mean_uplink, |claim| claim.min(self.cost.max_uplink))
+        let Some(load) = self.loads.get(&peer) else { return self.cost.mean_uplink };
+        self.cost.believed(claimed_uplink(load), self.earned.get(&peer).copied().unwrap_or(0))
     }
 
     /// The part of a block that a lane should carry.
@@ -230,6 +233,7 @@ impl Contacts {
             cost: CostModel::of(tuning, view.rates, std::iter::empty()),
             by_lane: (0..count).map(|_| Vec::new()).collect(),
             loads: FxHashMap::default(),
+            earned: FxHashMap::default(),
             uplinks: vec![0.0; count],
             shares: vec![1.0 / count as f64; count],
             region_ms: BTreeMap::new(),
@@ -465,8 +469,12 @@ impl Contacts {
             });
         }
         let lanes = 0..self.lane_count();
-        let loads = self.all_live(links).filter_map(|peer| self.loads.get(&peer).copied());
+        let loads = self
+            .all_live(links)
+            .filter_map(|peer| Some((*self.loads.get(&peer)?, view.scores.deliveries(peer))));
         self.cost = CostModel::of(self.cost.tuning, view.rates, loads);
+        let capped = self.loads.iter().filter(|(_, it)| claimed_uplink(it) > self.cost.max_uplink);
+        self.earned = capped.map(|(&peer, _)| (peer, view.scores.deliveries(peer))).collect();
         self.uplinks = self.lane_uplinks(links);
         let alive = lanes.filter(|&lane| self.live(lane, links).next().is_some());
         let useful: Vec<_> = (0..self.lane_count()).map(|lane| self.useful(lane, links)).collect();
@@ -519,7 +527,10 @@ impl Contacts {
                 .of_lane(lane)
                 .filter(|&peer| self.is_usable(now, peer, view) && self.loads.contains_key(&peer));
             let votes = heard.map(|peer| {
-                is_swamped(self.subscribers(peer).into(), self.room(lane, self.uplink(peer)))
+                is_swamped(
+                    self.subscribers(peer).into(),
+                    self.room(lane, claimed_uplink(&self.load_of(peer))),
+                )
             });
             let (ayes, all) =
                 votes.fold((0, 0), |(ayes, all), aye| (ayes + usize::from(aye), all + 1));
@@ -568,6 +579,10 @@ impl Contacts {
             assert!(self.shares[lane] > 0.0 && self.shares[lane] <= 1.0);
         }
     }
+}
+
+fn claimed_uplink(load: &Load) -> f64 {
+    f64::from(load.uplink_kb_per_s) * 1e3
 }
 
 fn has_failed(now: Time, peer: PeerId, view: &View) -> bool {

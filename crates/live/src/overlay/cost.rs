@@ -53,10 +53,15 @@ tunable! {
     all_mates_share = 1.0;
     /// In a small network, a lane's uplink counts for no more than this many times the pace for each member.
     ample_uplink = 1.25, at least 0.1;
+    /// Where uplink is short, a member's deliveries can double its believed uplink so many times.
+    earned_doublings = 5.0;
 }
 
-/// A claim of uplink counts for no more than this many times the median claim.
+/// At first a claim of uplink counts for no more than this many times the median link, in its faster direction. Where most
+/// uplinks are thinner than their downlinks, a cap by uplinks alone would leave too little to fill those.
 const MAX_CLAIM: f64 = 4.0;
+/// Uplink is short if its capped mean is under this share of the slowest downlinks. Estimates of equal links differ by less.
+const SHORT_UPLINK: f64 = 0.8;
 /// The pace is that of the slowest downlinks but for this share. The slowest of all may be liars.
 const SLOW_SHARE: f64 = 0.1;
 /// A third of liars can make the pace seem as low as they like, but it is taken to be at least this
@@ -67,8 +72,11 @@ const MIN_PACE: f64 = 0.2;
 #[derive(Clone, Copy)]
 pub(crate) struct CostModel {
     pub tuning: Tuning,
-    /// The most uplink that a member is believed to have. Rates are in bytes a second.
+    /// The most uplink that a member is believed to have before it has delivered. Rates are in bytes a second.
     pub max_uplink: f64,
+    /// How often deliveries can double that. Never, if the capped uplinks can fill the slowest downlinks: believing more would
+    /// then gain nothing, and a liar could earn a larger part of the block to withhold.
+    pub doublings: u32,
     pub mean_uplink: f64,
     /// The rate at which a block must flow for the slowest validators not to wait.
     pub pace: f64,
@@ -80,32 +88,50 @@ pub(crate) struct CostModel {
 }
 
 impl CostModel {
-    /// The model that this node's own link and its contacts' reports give.
-    pub(super) fn of(tuning: Tuning, own: LinkRates, loads: impl Iterator<Item = Load>) -> Self {
-        let mut uplinks = vec![own.up];
+    /// The model that this node's own link and its contacts' reports give. Each report comes with its sender's
+    /// [deliveries](crate::scores::Scores::deliveries).
+    pub(super) fn of(
+        tuning: Tuning,
+        own: LinkRates,
+        loads: impl Iterator<Item = (Load, u32)>,
+    ) -> Self {
+        let mut claims = vec![(own.up, u32::MAX)];
         let mut downlinks = vec![own.down];
-        for load in loads.filter(|load| load.uplink_kb_per_s > 0) {
-            uplinks.push(f64::from(load.uplink_kb_per_s) * 1e3);
+        for (load, deliveries) in loads.filter(|(load, _)| load.uplink_kb_per_s > 0) {
+            claims.push((f64::from(load.uplink_kb_per_s) * 1e3, deliveries));
             downlinks.push(f64::from(load.downlink_kb_per_s) * 1e3);
         }
-        let max_uplink = MAX_CLAIM * quantile(&mut uplinks, 0.5);
-        let total: f64 = uplinks.iter().map(|uplink| uplink.min(max_uplink)).sum();
-        let mean_uplink = total / uplinks.len() as f64;
+        let mut uplinks = Vec::from_iter(claims.iter().map(|&(claim, _)| claim));
+        let max_uplink = MAX_CLAIM * quantile(&mut uplinks, 0.5).max(quantile(&mut downlinks, 0.5));
+        let count = uplinks.len() as f64;
+        let capped = uplinks.iter().map(|uplink| uplink.min(max_uplink)).sum::<f64>() / count;
         // A downlink that is not yet known is given as zero. Until most are known, it may be any.
         downlinks.retain(|&downlink| downlink > 0.0);
         let is_known = 2 * downlinks.len() > uplinks.len();
         let slow_downlink = is_known.then(|| quantile(&mut downlinks, SLOW_SHARE));
-        let pace = bounded(slow_downlink.unwrap_or(0.0), MIN_PACE * mean_uplink, mean_uplink);
+        let is_ample = slow_downlink.is_some_and(|downlink| capped >= SHORT_UPLINK * downlink);
+        let is_any_capped = uplinks.iter().any(|&uplink| uplink > max_uplink);
+        let doublings = if is_ample || !is_any_capped { 0 } else { tuning.earned_doublings as u32 };
+        let earned = |&(claim, deliveries): &(f64, u32)| {
+            believed(claim, max_uplink, deliveries.min(doublings)) - claim.min(max_uplink)
+        };
+        let mean_uplink = capped + claims.iter().map(earned).sum::<f64>() / count;
+        let pace = bounded(slow_downlink.unwrap_or(0.0), MIN_PACE * capped, mean_uplink);
         downlinks.resize(uplinks.len(), f64::INFINITY);
         let max_pace =
-            bounded(quantile(&mut downlinks, SLOW_SHARE), MIN_PACE * mean_uplink, mean_uplink);
-        Self { tuning, max_uplink, mean_uplink, pace, slow_downlink, max_pace }
+            bounded(quantile(&mut downlinks, SLOW_SHARE), MIN_PACE * capped, mean_uplink);
+        Self { tuning, max_uplink, doublings, mean_uplink, pace, slow_downlink, max_pace }
     }
 
     /// The pace, or the most that it can be while too few downlinks are known to say. Under load only the slow ones
     /// may ever be measured.
     pub fn likely_pace(&self) -> f64 {
         if self.slow_downlink.is_some() { self.pace } else { self.max_pace }
+    }
+
+    /// How far a `claim` of uplink is believed of a member with so many timely `deliveries`.
+    pub fn believed(&self, claim: f64, deliveries: u32) -> f64 {
+        believed(claim, self.max_uplink, deliveries.min(self.doublings))
     }
 
     /// The blocks that a member uploads as a provider, if it `claims` so many.
@@ -131,6 +157,10 @@ impl CostModel {
         self.tuning.fair_load_ms * (busy_per_byte * self.mean_uplink).powi(2)
             + self.tuning.overload_ms * overload.powi(2)
     }
+}
+
+fn believed(claim: f64, cap: f64, doublings: u32) -> f64 {
+    claim.min(cap * 2f64.powi(doublings as i32))
 }
 
 /// The value below which this share of some values lies. Of two, the median is the greater.

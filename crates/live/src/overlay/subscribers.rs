@@ -67,7 +67,7 @@ impl Subscribers {
         };
         let uplink = if self.is_reserved { 0.0 } else { view.rates.up };
         let mates = contacts.live(seat.lane, view.links);
-        let mut lane_uplink = uplink.min(contacts.cost().max_uplink)
+        let mut lane_uplink = contacts.cost().believed(uplink, u32::MAX)
             + mates.map(|mate| contacts.uplink(mate)).sum::<f64>();
         if !seat.core {
             // A member outside the core sees only the core, and takes the rest to fare alike.

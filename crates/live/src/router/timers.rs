@@ -17,7 +17,7 @@ use crate::membership::Turn;
 use crate::peers::Peers;
 use crate::seam::Report;
 use crate::signal::{Shipment, Signal};
-use crate::transfers::{Outgoing, Priority};
+use crate::transfers::Outgoing;
 use crate::wire::{Hop, Packet};
 use crate::{Output, PeerId, Purpose, Time};
 
@@ -54,9 +54,10 @@ impl Live {
             return Time::ZERO;
         }
         let (now, egress) = (self.cx.now, &self.egress);
-        let piece_at = self.transfers.deadline(|block, pace| {
-            egress.open_at(now, block).max(egress.room_at(egress.pace_of(now, block, pace)))
-        });
+        let piece_at = self.transfers.deadline(
+            |block| egress.open_at(now, block),
+            |block, pace| egress.room_at(egress.pace_of(now, block, pace)),
+        );
         let timers =
             self.timers.tick_at.min(self.timers.housekeeping_at).min(self.fetches.deadline());
         let timers = timers.min(self.peers.capacity.tick_at()).min(self.follower.deadline());
@@ -277,12 +278,11 @@ impl Live {
 
     fn next_piece(&mut self) -> Option<(PeerId, Packet)> {
         let now = self.cx.now;
-        let is_open = |block, priority: Priority| {
-            let pace = self.egress.pace_of(now, block, priority.pace());
-            self.egress.has_room(now, pace) && self.egress.open_at(now, block) <= now
-        };
+        let is_open = |block| self.egress.open_at(now, block) <= now;
+        let has_room =
+            |block, pace| self.egress.has_room(now, self.egress.pace_of(now, block, pace));
         let Outgoing { peer, piece, purpose, pace } =
-            self.transfers.next(&mut self.cx, is_open, env!(self))?;
+            self.transfers.next(&mut self.cx, is_open, has_room, env!(self))?;
         let (block, hop) = (piece.alias, piece.hop);
         if self.peers.links.is_stale(peer, block) {
             // Its Announce has just been raised, and must arrive first.

@@ -53,3 +53,15 @@ fn while_withholders_are_about_a_peer_is_doubted_until_it_has_delivered() {
     assert_eq!([good, new].map(|peer| scores.is_doubted(START, peer)), [false, true]);
     assert!(!scores.is_doubted(START + WARY_FOR, new));
 }
+
+#[test]
+fn deliveries_add_up_to_a_limit_fall_by_one_for_slowness_and_end_with_a_failure() {
+    let (mut scores, peer) = (Scores::default(), PeerId(7));
+    let mut after = |service, times| {
+        (0..times).for_each(|_| scores.observe(Time::ZERO, peer, service));
+        (scores.deliveries(peer), scores.is_avoided(Time::ZERO, peer))
+    };
+    assert_eq!(after(Service::Delivered, 100), (MAX_DELIVERIES, false));
+    assert_eq!(after(Service::Slow, 2), (MAX_DELIVERIES - 2, false));
+    assert_eq!(after(Service::Late, 1), (0, true));
+}

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use super::inflow::missing;
 use super::quota::WIRE_COST;
-use super::scheduler::{DEADLINE, Tier};
+use super::scheduler::DEADLINE;
 use super::transfer::Transfer;
 use super::{Env, Transfers};
 use crate::timing::OVERDUE;
@@ -90,7 +90,7 @@ impl Transfers {
     /// Otherwise the blocks are starved, and the timers that repair them must not wait.
     pub(super) fn review_delays(&mut self, now: Time, env: &Env) {
         self.delays.measure(now, self.memory.iter().map(|it| it.inflow().latest_rate).sum());
-        let is_awaited = |it: &&Transfer| it.tier() == Tier::Live && it.fetcher().is_some();
+        let is_awaited = |it: &&Transfer| it.is_timed() && it.fetcher().is_some();
         let awaited = || self.memory.iter().filter(is_awaited);
         let oldest = awaited().max_by_key(|it| it.age(now));
         let is_queue = self.delays.rate >= self.busy_rate(env)
@@ -128,7 +128,7 @@ impl Transfers {
         let pause = self.pause(now, env).unwrap_or(usual_delay(env));
         let has_old = self.in_line().next().is_some() && pause <= DEADLINE;
         live().any(|it| has_old || (it.fetcher().is_some() && it.age(now) > late))
-            && self.memory.iter().all(|it| it.tier() != Tier::Contested)
+            && self.memory.iter().all(|it| !it.is_contested())
     }
 
     pub fn backlog(&self, env: &Env) -> Duration {

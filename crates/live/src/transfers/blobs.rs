@@ -2,22 +2,21 @@
 //!
 //! A blob is in memory only while it is live. It is never read from a disk, and is fetched by name only until its block is signed.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use swell_codec::Encoded;
 
 use super::memory::{IDLE, Use};
-use super::quota::{Headroom, Quota};
-use super::scheduler::{DEADLINE, Tier, pace};
+use super::quota::{ALL_CHUNKS, Headroom, Quota};
+use super::scheduler::{DEADLINE, pace};
 use super::seeder::{Findings, Seeder};
 use super::transfer::Transfer;
 use super::{Env, Transfers};
 use crate::catalog::BlobRecord;
 use crate::cx::Cx;
 use crate::label::Label;
-use crate::{BlobHeader, BlockId, Content, Header, IndexSet, Membership, PeerId, Slot, Time};
+use crate::{BlobHeader, BlockId, Content, Header, IndexSet, PeerId, Slot, Time};
 
 impl Transfers {
     /// Starts to receive a blob whose header is new, or to seed it if it is this node's `own`.
@@ -43,20 +42,23 @@ impl Transfers {
             Some(encoded) => transfer.publish(cx, label, encoded, overlay, self.tuning.seeder),
             None => transfer.go_live(cx, label, overlay, self.tuning.fetcher, env),
         }
-        // A recipe that needs no parity takes the place of its block, and travels as that would.
-        if matches!(header.content(), Content::Recipe { parity: 0, .. }) {
-            transfer.limit_loosely(self.tuning.limit);
-        } else if header.content().slice().is_some() {
-            let quota = Quota::of_slice(
-                env.peers.capacity.usual_loss(),
-                overlay.contacts().lane_count(),
-                self.tuning.quota,
-            );
-            transfer.limit_to_quota(quota, (self.tuning.quota, self.tuning.limit));
-            self.enqueue_slice(cx.now, header.id(), env);
-        } else {
-            let tuning = self.tuning.limit.with_loss(env.peers.capacity.usual_loss());
-            transfer.limit_to(header.commitment().layout().k(), tuning);
+        let (loss, mut tuning) = (env.peers.capacity.usual_loss(), self.tuning.quota);
+        let has_room = self.load.load(cx.now, env.peers.members.slot_duration(), tuning)
+            <= tuning.fill / ALL_CHUNKS;
+        if matches!(header.content(), Content::Items) {
+            tuning.seed_margin = tuning.item_seed_margin + tuning.seeds_per_loss * loss / 2.0;
+        }
+        let quota = match header.content() {
+            Content::Recipe { parity: 0, .. } if has_room => Quota::OF_LONE_RECIPE,
+            _ => Quota::of_blob(loss, overlay.contacts().lane_count(), tuning),
+        };
+        match header.content() {
+            Content::Recipe { parity: 1.., .. } => transfer
+                .limit_to(header.commitment().layout().k(), self.tuning.limit.with_loss(loss)),
+            _ => transfer.limit_to_quota(quota, (self.tuning.quota, self.tuning.limit)),
+        }
+        if purpose == Use::Items {
+            self.enqueue_blob(cx.now, header.id(), env);
         }
         self.hand_on_findings(cx.now, header.id());
     }
@@ -129,7 +131,7 @@ impl Transfers {
         let Content::Recipe { block, parity } = recipe.content() else { return };
         let ticket = self.memory.get(block.id()).and_then(Transfer::ticket);
         if let Some((recipe, ticket)) = self.memory.get_mut(recipe.id()).zip(ticket) {
-            recipe.set_ticket(ticket);
+            recipe.change_ticket(|own| *own = ticket);
         }
         self.hurry_slices(now, block, env);
         let Some(transfer) = self.memory.get_mut(block.id()).filter(|it| !it.is_whole()) else {
@@ -137,7 +139,7 @@ impl Transfers {
         };
         transfer.expect_recipe();
         transfer.limit_to(*parity, self.tuning.limit);
-        if transfer.tier() == Tier::Contested {
+        if transfer.is_contested() {
             self.contest(block.id());
         }
     }
@@ -231,31 +233,14 @@ impl Transfers {
     /// proposer that made its own block late would keep the next one's items from going ahead.
     pub fn is_other_block_arriving(&self, now: Time, slot: Slot) -> bool {
         self.memory.iter().any(|other| {
-            let is_fresh = other.tier() == Tier::Live && other.age(now) < DEADLINE;
+            let is_fresh = other.is_timed() && other.age(now) < DEADLINE;
             other.id().slot != slot
                 && !other.label().is_slice()
                 && is_fresh
                 && other.inflow().rate > 0.0
         })
     }
-
-    /// The blobs of items that may watch their lanes now. Those of one slot and proposer do so a few at a time,
-    /// so that a proposer cannot have honest nodes flood each other with questions.
-    pub(super) fn items_in_turn(&self, now: Time, members: &Membership) -> IndexSet {
-        let mut counts = BTreeMap::new();
-        let arriving = self.memory.iter().filter(|t| t.label().is_items() && t.fetcher().is_some());
-        let in_turn = arriving.filter(|blob| {
-            let BlockId { slot, proposer, .. } = blob.id();
-            let count = counts.entry((slot, proposer)).or_insert(0);
-            *count += 1;
-            *count <= MAX_WATCHED
-                && (members.has_several_proposers(slot) || !self.is_other_block_arriving(now, slot))
-        });
-        in_turn.map(|blob| u32::from(blob.alias())).collect()
-    }
 }
 
 /// A block waits this long for its blobs to be finished, in which their overdue seeds can go again.
 const ITEMS_TIME: Duration = Duration::from_millis(900);
-/// So many blobs of one slot have their lanes watched at once: a second's worth.
-const MAX_WATCHED: usize = 4;

@@ -4,7 +4,7 @@
 //! later. So the sum of all requests is bounded however many fetches there are, and a live block meets no queue.
 //!
 //! Two things keep it from starving old blocks. Overdue ones have a *least rate*, on average over a live block's deadline.
-//! And while no live block needs protecting, the rate doubles as in slow start, so that neither a low estimate nor
+//! And while the link has room and no live block needs protecting, the rate doubles as in slow start, so that neither a low estimate nor
 //! holders that send nothing can leave the link idle.
 
 use std::time::Duration;
@@ -35,6 +35,8 @@ pub(super) struct Rates {
     pub live: Option<f64>,
     /// What overdue blocks have in any case.
     pub least: f64,
+    /// True if packets queue or are dropped in front of the downlink.
+    pub has_queue: bool,
 }
 
 /// Amounts are wire bytes.
@@ -48,7 +50,7 @@ pub(super) struct Budget {
     /// The rate of all arrivals; when that was last counted, and all the bytes that had arrived by then.
     arriving: f64,
     counted: (Time, u64),
-    /// When a live block last flowed on a link that was not idle.
+    /// When the link was last full, or a live block flowed on one that was not idle.
     contended_at: Time,
 }
 
@@ -60,7 +62,8 @@ impl Budget {
         self.rates = rates;
         self.arriving =
             (self.arriving * AVERAGING_S + (arrived - before) as f64) / (AVERAGING_S + elapsed_s);
-        if rates.live.is_some_and(|live| live.max(self.arriving) > IDLE_SHARE * rates.link) {
+        let is_contended = |live: f64| live.max(self.arriving) > IDLE_SHARE * rates.link;
+        if self.is_full() || rates.live.is_some_and(is_contended) {
             self.contended_at = now;
         }
         let doublings = (now - self.contended_at).div_duration_f64(FLOWING) as u32;
@@ -96,6 +99,11 @@ impl Budget {
         self.arriving > BUSY_SHARE * self.rates.link
     }
 
+    /// True if they also queue in front of it. More requests could then only wait, and hold up the next live block.
+    pub fn is_full(&self) -> bool {
+        self.rates.has_queue && self.is_busy()
+    }
+
     /// What an old block may ask for now.
     pub fn tokens(&self, is_overdue: bool) -> f64 {
         if is_overdue { self.tokens.max(self.arrears) } else { self.tokens }
@@ -116,7 +124,7 @@ mod tests {
     fn asked_for(live: impl Fn(u64) -> Option<f64>, is_overdue: bool) -> Vec<f64> {
         let mut budget = Budget { counted: (START, 0), contended_at: START, ..Budget::default() };
         Vec::from_iter((1..=400).map(|tick| {
-            let rates = Rates { link: 1e6, live: live(tick), least: 1e5 };
+            let rates = Rates { link: 1e6, live: live(tick), least: 1e5, has_queue: false };
             budget.refill(START + ms(25 * tick), rates, 25_000 * tick);
             let bytes = budget.tokens(is_overdue).max(0.0);
             budget.on_asked(bytes);
@@ -156,5 +164,15 @@ mod tests {
     fn the_rate_grows_in_a_long_pause_and_falls_back_with_the_next_block() {
         let asked = asked_for(|tick| (tick > 100).then_some(5e5), false);
         assert!(asked[99] > 1e6 && asked[101] < 13e3);
+    }
+
+    #[test]
+    fn the_rate_does_not_grow_on_a_link_that_is_full() {
+        let mut budget = Budget { counted: (START, 0), contended_at: START, ..Budget::default() };
+        for tick in 1..=400 {
+            let rates = Rates { link: 1e6, live: None, least: 1e5, has_queue: true };
+            budget.refill(START + ms(25 * tick), rates, 25_000 * tick);
+        }
+        assert_eq!(budget.tokens(false), SAVED_S * 1e6);
     }
 }

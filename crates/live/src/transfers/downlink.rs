@@ -17,7 +17,7 @@ use super::env::Env;
 use super::fetcher::{Fetcher, Window};
 use super::inflow::{Inflow, trickle};
 use super::memory::Memory;
-use super::scheduler::{DEADLINE, Order, Tier, pace};
+use super::scheduler::{DEADLINE, pace};
 use super::seeder::chunk_cost;
 use super::transfer::Transfer;
 use super::{FLOWING, Transfers};
@@ -54,7 +54,9 @@ tunable! {
 /// A share for what was asked for ends after this long, unless a tick renews it.
 pub(super) const REQUEST_LIFE: Duration = Duration::from_millis(80);
 /// Under load an earlier block may hold one up for this long however slowly it comes: half of the promised 12 s.
-pub(super) const LOADED_PATIENCE: Duration = Duration::from_secs(6);
+const LOADED_PATIENCE: Duration = Duration::from_secs(6);
+/// On a full downlink only the first so many transfers seek other sources. Their questions would fill a thin link.
+const MAX_SEEKERS: usize = 3;
 /// A late block that gains nothing for this long is not queued, unless one that came before it gains.
 const STARVED_AFTER: Duration = Duration::from_secs(1);
 /// Blocks that have been overdue longest take turns of so many ticks at their least rate.
@@ -73,19 +75,22 @@ impl Transfers {
     /// Measures the live transfers, and gives those that are held up by the ones before them. Such a transfer
     /// must seek no other sources, which would not know to wait.
     fn review_queue(&mut self, now: Time, env: &Env) -> IndexSet {
-        let order = Order::at(now, env);
+        let order = self.order(now, env);
         let downlink = env.peers.capacity.downlink();
         let full = self.busy_rate(env);
-        let lag = if order.is_overloaded { MAX_LAG } else { self.lag(env).min(MAX_LAG) };
+        let lag =
+            if env.overlays.is_overloaded(now) { MAX_LAG } else { self.lag(env).min(MAX_LAG) };
+        let backlog = self.shares.backlog(now).min(OVERDUE);
         let live = self.memory.iter_mut().filter(|it| it.is_live());
         let mut queue = Vec::from_iter(live.filter(|it| it.fetcher().is_some() || it.is_own()));
-        queue.sort_by_key(|transfer| order.standing(transfer));
+        queue.sort_by_key(|transfer| order.deadline(transfer));
         let (mut held_up, mut rate, mut latest_rate) = (IndexSet::EMPTY, 0.0, 0.0);
         let (mut newest, mut coming_slices) = (0, Vec::new());
         let mut oldest_gaining = Duration::ZERO;
+        let (is_full, mut seekers) = (!is_clear(&env.peers.capacity), 0);
         for transfer in queue {
             transfer.measure_inflow(now);
-            transfer.set_lag(lag);
+            transfer.set_lag(lag.max(order.debt(transfer).min(backlog)));
             // Later blocks may never stop passing it, and its lanes may have nothing more to send.
             let (age, idle) = (transfer.age(now), transfer.inflow().idle());
             let is_starved = age > OVERDUE.max(oldest_gaining) && idle > STARVED_AFTER;
@@ -95,7 +100,7 @@ impl Transfers {
             if latest_rate > full && !is_starved {
                 transfer.on_queued(now);
             }
-            let is_out_of_turn = !(newest..=order.slot).contains(&transfer.id().slot);
+            let is_out_of_turn = !(newest..=env.peers.members.slot()).contains(&transfer.id().slot);
             newest = newest.max(transfer.id().slot);
             // A liar's block that trickles may hold the next one up for only so long.
             let patience = if transfer.awaits_quota() { LOADED_PATIENCE } else { DEADLINE / 2 };
@@ -106,10 +111,12 @@ impl Transfers {
             // Parity for slices that are only queued would bring their bytes twice.
             let stream = (transfer.id().slot, transfer.proposer());
             let awaits_slices = transfer.label().is_block() && coming_slices.contains(&stream);
-            if ((rate > least && !is_starved) || awaits_slices) && !transfer.is_own() {
+            seekers += usize::from(!transfer.is_own());
+            let has_no_room = (rate > least && !is_starved) || (is_full && seekers > MAX_SEEKERS);
+            if (has_no_room || awaits_slices) && !transfer.is_own() {
                 held_up.insert(transfer.alias().into());
             }
-            if transfer.label().is_slice() && transfer.inflow().is_coming(downlink) {
+            if transfer.label().is_items() && transfer.inflow().is_coming(downlink) {
                 coming_slices.push(stream);
             }
             rate += transfer.inflow().rate;
@@ -149,7 +156,8 @@ impl Transfers {
             self.is_flowing(now).then(|| last_rate.min(tuning.live_margin * on_wire(|it| it.rate)));
         let link = tuning.fill * self.tried_downlink(now, env);
         let least = self.least_rate(now, env);
-        self.budget.refill(now, Rates { link, live, least }, capacity.received_bytes());
+        let rates = Rates { link, live, least, has_queue: !is_clear(capacity) };
+        self.budget.refill(now, rates, capacity.received_bytes());
         let spare = 1.0 - tuning.headroom * rate / downlink;
         let is_long = need > downlink * millis(self.tuning.fetcher.window_ms).as_secs_f64();
         match is_long {
@@ -170,8 +178,9 @@ impl Transfers {
         let downlink = env.peers.capacity.downlink();
         self.stop_old_slices(cx, env);
         let mut held_up = self.review_queue(now, env);
-        let order = Order::at(now, env);
-        for alias in self.reservations.review(cx, &self.memory, order, self.tuning.scheduler, env) {
+        let order = self.order(now, env);
+        let tunings = (self.tuning.horizon, self.tuning.scheduler);
+        for alias in self.horizon.review(cx, &self.memory, order, tunings, env) {
             held_up.insert(alias.into());
         }
         let spare = self.spare_share(now, env);
@@ -196,7 +205,7 @@ impl Transfers {
         let is_awaited = |t: &&Transfer| !t.is_live() && is_asking(t) && is_requested(t.id().root);
         let are_passed = self.memory.iter().filter(is_awaited).any(|t| !last.contains(&t.alias()));
         let passed = if are_passed { &last[..] } else { &[] };
-        let is_rationed = !self.may_have_decoys(now, env);
+        let is_rationed = self.budget.is_full() || !self.may_have_decoys(now, env);
         // Old blocks that have had their least rate in advance call off their requests for a live one that needs the link.
         let calls_off = self.budget.calls_off(is_paused && is_rationed);
         for transfer in self.memory.iter_mut() {
@@ -232,7 +241,6 @@ impl Transfers {
             may_hedge: now - self.window_full_at >= WINDOW_IDLE,
             ..full_window
         };
-        let items_in_turn = self.items_in_turn(now, &env.peers.members);
         let clients_wait = self.memory.iter().any(|t| is_awaited(&t));
         let is_yielding = old_window.is_yielding;
         let turn_of = |alias| match starved.contains(&alias) {
@@ -243,17 +251,16 @@ impl Transfers {
         let positions = self.positions_by_line();
         for turn in [WindowTurn::Starved, WindowTurn::Usual, WindowTurn::Last] {
             for &position in &positions {
-                let (transfer, _) = self.memory.split_at(position);
+                let transfer = self.memory.at_mut(position);
                 let alias = transfer.alias();
                 if turn_of(alias) != turn {
                     continue;
                 }
-                let window = match transfer.tier() {
-                    Tier::Old if transfer.has_backstop() => Some(&mut old_window),
-                    Tier::Old if clients_wait && !is_requested(transfer.id().root) => None,
-                    Tier::Old if passed.contains(&alias) => None,
-                    Tier::Old => (!is_paused).then_some(&mut old_window),
-                    Tier::Items => items_in_turn.contains(alias.into()).then_some(&mut live_window),
+                let window = match transfer.is_live() {
+                    false if transfer.has_backstop() => Some(&mut old_window),
+                    false if clients_wait && !is_requested(transfer.id().root) => None,
+                    false if passed.contains(&alias) => None,
+                    false => (!is_paused).then_some(&mut old_window),
                     _ if held_up.contains(alias.into()) => {
                         transfer.on_held_up(now);
                         None
@@ -291,7 +298,9 @@ impl Transfers {
                 old_window.bytes = old_bytes;
             } else if turn == WindowTurn::Usual {
                 let has_tokens = |is_overdue| self.budget.tokens(is_overdue) > 0.0;
-                let is_free = old_window.bytes >= old_bytes / 4;
+                // A downlink that leaves out blocks would otherwise spread its least rate over them all, and finish none.
+                let has_place = !self.is_leaving_out() || self.in_line().nth(1).is_none();
+                let is_free = has_place && old_window.bytes >= old_bytes / 4;
                 self.room = match is_free && !self.is_overbooked(now, old_bytes, &last) {
                     true if has_tokens(false)
                         && !is_paused
@@ -312,7 +321,7 @@ impl Transfers {
 }
 
 /// The wire bytes for each byte of such a block. Proofs take more of a short one.
-fn wire_cost(layout: Layout) -> f64 {
+pub(super) fn wire_cost(layout: Layout) -> f64 {
     chunk_cost(layout) / layout.chunk_bytes() as f64
 }
 

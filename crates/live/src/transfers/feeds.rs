@@ -1,4 +1,4 @@
-//! Who is owed which pieces of one block, and who is served next.
+//! Who is owed which pieces of one block.
 //!
 //! Pieces are never queued for a peer. They are appended once to a log, and each peer's feed is a
 //! cursor into it. So there is no queue to overflow, a slow peer costs no memory and holds up
@@ -10,8 +10,7 @@ mod order;
 mod picking;
 mod quotas;
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 use swell_codec::Layout;
@@ -28,8 +27,6 @@ tunable! {
     /// The most pieces that a feed sends before the next is served. They leave in one system call.
     /// Where uplink is scarce it is 1, since every feed has a backlog for the others to wait behind.
     max_burst = 12.0, at least 1.0;
-    /// A feed that has used up its grant sleeps for this much longer, so that it resumes in a burst.
-    batching_ms = 8.0;
     /// A portion is this many times what a subscriber expects, so that it can make up for other lanes.
     portion = 1.6, at least 1.0;
     /// But it is at most this many times the log that its feed follows, which allows for losses. So
@@ -77,7 +74,7 @@ struct Feed {
     copy_end: u32,
     /// No longer than the link's packets in flight.
     lost: VecDeque<(PieceId, Hop)>,
-    /// Whether it is in a queue to be served, or asleep.
+    /// Whether it may have something to send, and so has a place in its peer's queue.
     is_scheduled: bool,
     is_stopped: bool,
 }
@@ -119,11 +116,12 @@ pub(super) struct Feeds {
     pub quotas: Quotas,
     /// The feeds that have asked for pieces that are not in memory.
     starved: Vec<PeerId>,
-    /// The feeds that may have something to send, by rank and then by level. An entry has no feed.
-    ready: [VecDeque<(u32, PeerId)>; Rank::COUNT],
-    asleep: BinaryHeap<Reverse<(Time, PeerId)>>,
-    burst: u32,
-    sent_in_burst: u32,
+    /// How many feeds are scheduled, and those of them that the scheduler has yet to hear of.
+    scheduled: usize,
+    woken: VecDeque<PeerId>,
+    /// True if the places that the scheduler has given them are out of date.
+    is_reordered: bool,
+    pub burst: u32,
     /// The peers that have subscribed or asked, and how many of them can be served side by side.
     takers: IndexSet,
     room: usize,
@@ -137,9 +135,8 @@ pub(super) struct Feeds {
     copy_rank: Rank,
     /// Of the chunks that are asked for, these go first.
     preferred: IndexSet,
-    /// The chunks that have been sent by name, and how many pieces an old block has been asked to send.
+    /// The chunks that have been sent by name.
     sent: IndexSet,
-    picks: u32,
 }
 
 impl Feeds {
@@ -151,10 +148,10 @@ impl Feeds {
             feeds: FxHashMap::default(),
             quotas: Quotas::default(),
             starved: Vec::new(),
-            ready: Default::default(),
-            asleep: BinaryHeap::new(),
+            scheduled: 0,
+            woken: VecDeque::new(),
+            is_reordered: true,
             burst: tuning.max_burst as u32,
-            sent_in_burst: 0,
             takers: IndexSet::EMPTY,
             room: usize::MAX,
             guests: 0,
@@ -164,7 +161,6 @@ impl Feeds {
             copy_rank: Rank::Mate,
             preferred: IndexSet::EMPTY,
             sent: IndexSet::EMPTY,
-            picks: 0,
         }
     }
 
@@ -183,14 +179,16 @@ impl Feeds {
     pub fn go_live(&mut self, chunks: f64) {
         self.expected = chunks.ceil() as u32;
         self.is_live = true;
-        self.requeue();
+        self.is_reordered = true;
     }
 
     /// The block is old. Whoever still wants it asks by name, and all take turns.
     pub fn retire(&mut self) {
         self.end_standing();
         self.is_live = false;
-        self.requeue();
+        self.preferred = IndexSet::EMPTY;
+        self.feeds.values_mut().for_each(|feed| feed.takes_lane = false);
+        self.is_reordered = true;
     }
 
     pub fn set_room(&mut self, room: usize) {
@@ -247,17 +245,6 @@ impl Feeds {
     /// True if a subscriber or a lane-mate has yet to say Stop.
     pub fn has_standing(&self) -> bool {
         self.feeds.values().any(|feed| feed.cursor.is_some())
-    }
-
-    pub fn owes_quota(&self, peer: PeerId) -> bool {
-        self.feeds.get(&peer).is_some_and(|feed| {
-            matches!(feed.cursor, Some((Hop::Relay, _)))
-                && feed.relayed < self.relay_limit.min(feed.own_limit)
-        })
-    }
-
-    pub fn is_stopped(&self, peer: PeerId) -> bool {
-        self.feeds.get(&peer).is_some_and(|feed| feed.is_stopped)
     }
 
     fn feed(&mut self, peer: PeerId) -> &mut Feed {
@@ -410,21 +397,8 @@ impl Feeds {
     }
 
     pub fn on_link_down(&mut self, peer: PeerId) {
-        if self.feeds.remove(&peer).is_some() {
-            self.asleep.retain(|&Reverse((_, other))| other != peer);
-            for queue in &mut self.ready {
-                queue.retain(|&(_, other)| other != peer);
-            }
-        }
-    }
-
-    /// Has a peer's feed look at its link again, if it is asleep.
-    pub fn end_sleep(&mut self, peer: PeerId) {
-        let asleep = self.asleep.len();
-        self.asleep.retain(|&Reverse((_, other))| other != peer);
-        if self.asleep.len() < asleep {
-            self.enqueue(peer);
-        }
+        self.scheduled -= usize::from(self.feeds.remove(&peer).is_some_and(|it| it.is_scheduled));
+        self.woken.retain(|&other| other != peer);
     }
 
     pub fn on_lost(&mut self, peer: PeerId, id: PieceId, hop: Hop) {
@@ -463,7 +437,8 @@ impl Feeds {
         for peer in peers {
             if let Some(feed) = self.feeds.get_mut(&peer).filter(|feed| !feed.is_scheduled) {
                 feed.is_scheduled = true;
-                self.enqueue(peer);
+                self.scheduled += 1;
+                self.woken.push_back(peer);
             }
         }
     }
@@ -476,14 +451,7 @@ impl Feeds {
             let is_segment = |index| held.get(PieceId::Chunk(index as u16)).is_some();
             assert!(unheld.iter().all(is_segment), "a logged chunk is not held");
         }
-        let asleep = self.asleep.iter().map(|Reverse((_, peer))| peer);
-        let mut scheduled: Vec<_> =
-            self.ready.iter().flatten().map(|(_, peer)| peer).chain(asleep).collect();
-        scheduled.sort_unstable();
-        let mut flagged: Vec<_> =
-            self.feeds.iter().filter(|(_, f)| f.is_scheduled).map(|(p, _)| p).collect();
-        flagged.sort_unstable();
-        assert_eq!(scheduled, flagged, "a feed is scheduled twice, or not at all");
+        assert_eq!(self.scheduled_peers().count(), self.scheduled);
         assert!(self.feeds.keys().all(|&peer| links.get(peer).is_some()), "a feed without a link");
     }
 }

@@ -20,7 +20,7 @@ use tracing::debug;
 
 use self::places::Progress;
 pub(crate) use self::places::{Applicant, Place, Places};
-use self::table::{Found, Others, Table};
+use self::table::Table;
 use super::FLOWING;
 use super::env::Env;
 use super::feeds::{self, Quotas};
@@ -52,7 +52,7 @@ pub(super) const LIVE_FOR: Duration = Duration::from_secs(4);
 /// A live block that gains nothing is given up after this long: over twice its proposer's cap.
 pub(super) const LIVE_GIVE_UP: Duration = Duration::from_secs(15);
 /// A block in a backlog stays live for up to this long. As an old block it would wait for all later ones.
-const MAX_QUEUED: Duration = Duration::from_secs(30);
+pub(super) const MAX_QUEUED: Duration = Duration::from_secs(30);
 /// An old block that gains nothing, or that nobody uses, leaves after this long.
 pub(super) const IDLE: Duration = Duration::from_millis(1500);
 /// Askers keep a finished block in memory for no longer than this, which is twice as long as it can be live.
@@ -215,7 +215,7 @@ impl Memory {
     }
 
     /// Shows `visit` each block that has been changed or removed. It then counts as unchanged.
-    pub fn take_changed(&mut self, visit: impl FnMut(Alias, Found)) {
+    pub fn take_changed(&mut self, visit: impl FnMut(Alias, Option<&mut Transfer>)) {
         self.entries.take_changed(visit);
     }
 
@@ -227,9 +227,8 @@ impl Memory {
         self.entries.position(alias)
     }
 
-    /// The block at this position, and the others.
-    pub fn split_at(&mut self, position: usize) -> (&mut Transfer, Others<'_>) {
-        self.entries.split_at(position)
+    pub fn at_mut(&mut self, position: usize) -> &mut Transfer {
+        &mut self.entries.touch(position).transfer
     }
 
     fn position_of(&self, id: BlockId) -> Option<usize> {
@@ -401,7 +400,7 @@ impl Memory {
             let kind = (use_of(transfer), !(transfer.is_live() && is_stray(transfer)));
             // A flood must not push out the blocks that subscribers are still being sent.
             let is_needed = is_awaited || transfer.is_owed();
-            let is_in_share = transfer.ticket().is_none_or(|ticket| !ticket.is_excess());
+            let is_in_share = transfer.ticket().is_none_or(|ticket| !ticket.is_in_debt());
             (
                 kind,
                 fellows,

@@ -23,15 +23,17 @@ mod downlink;
 mod env;
 mod feeds;
 mod fetcher;
+mod horizon;
 mod inflow;
 mod line;
 mod loans;
 mod memory;
 mod outage;
+mod overflow;
 mod pieces;
 mod queries;
 mod quota;
-mod reservations;
+mod room;
 mod runs;
 mod scheduler;
 mod seeder;
@@ -47,7 +49,6 @@ use std::time::Duration;
 
 use swell_codec::{Encoded, Pieces, Root, Verdict};
 
-use self::agenda::Agenda;
 use self::backlog::Delays;
 use self::budget::Budget;
 use self::downlink::Room;
@@ -55,6 +56,8 @@ pub(crate) use self::downlink::Tuning as DownlinkTuning;
 pub(crate) use self::env::Env;
 pub(crate) use self::feeds::{Pick, Tuning as FeedTuning};
 pub(crate) use self::fetcher::{Tuning as FetcherTuning, is_slow_for};
+use self::horizon::Horizon;
+pub(crate) use self::horizon::Tuning as HorizonTuning;
 pub(crate) use self::memory::{Applicant, Place, Places};
 use self::memory::{LIVE_FOR, Memory, Use};
 use self::outage::Presence;
@@ -62,10 +65,11 @@ use self::pieces::accept;
 pub(crate) use self::pieces::purpose_of;
 use self::quota::LoadMeter;
 pub(crate) use self::quota::Tuning as QuotaTuning;
-use self::reservations::Reservations;
-pub(crate) use self::scheduler::{Outgoing, Priority, Tuning as SchedulerTuning};
+use self::scheduler::Scheduler;
+pub(crate) use self::scheduler::{Outgoing, Tuning as SchedulerTuning};
 pub(crate) use self::seeder::{PLAIN_COST, Tuning as SeederTuning};
 use self::shares::Shares;
+pub(crate) use self::shares::Tuning as ShareTuning;
 use self::transfer::Transfer;
 pub(crate) use self::transfer::{LimitTuning, travels_whole};
 use self::turns::Turns;
@@ -95,16 +99,9 @@ pub(crate) struct Transfers {
     deferred: Waiting,
     load: LoadMeter,
     shares: Shares,
-    /// The live blocks that take the slowest links long.
-    long: Vec<BlockId>,
-    /// The block that was last given a place in the queue.
-    last_queued: Option<Alias>,
-    /// When a late block in excess may next join the others.
-    promote_at: Time,
+    postponed: room::Room,
     turns: Turns,
-    agenda: Agenda,
-    /// A proof that has just gone and is to go once more, and when that was.
-    repeat: Option<(Time, Outgoing)>,
+    scheduler: Scheduler,
     /// Steers the window of old blocks by the queue in front of the downlink.
     ledbat: Ledbat,
     /// What old blocks left of the downlink at the last tick, and when they last left too little for any other.
@@ -115,9 +112,10 @@ pub(crate) struct Transfers {
     scarce: Vec<Root>,
     /// The old blocks that clients wait for, and since when, in that order.
     line: Vec<(Time, Alias)>,
-    reservations: Reservations,
+    horizon: Horizon,
     delays: Delays,
     presence: Presence,
+    overflow: overflow::Overflow,
     /// The share of this node's downlink that live blocks with a verdict have taken.
     delivered: LoadMeter,
     /// Counts the ticks. Old blocks take turns by it.
@@ -136,21 +134,19 @@ impl Transfers {
             deferred: Waiting::default(),
             load: LoadMeter::default(),
             shares: Shares::default(),
-            long: Vec::new(),
+            postponed: Default::default(),
             turns: Turns::default(),
-            agenda: Agenda::default(),
-            repeat: None,
-            last_queued: None,
-            promote_at: Time::ZERO,
+            scheduler: Scheduler::default(),
             ledbat: Ledbat::new(millis(tuning.downlink.old_delay_ms)),
             room: Room::ForAny,
             window_full_at: Time::ZERO,
             budget: Budget::default(),
             scarce: Vec::new(),
             line: Vec::new(),
-            reservations: Reservations::default(),
+            horizon: Horizon::default(),
             delays: Delays::default(),
             presence: Presence::default(),
+            overflow: Default::default(),
             delivered: LoadMeter::default(),
             ticks: 0,
         }
@@ -194,6 +190,7 @@ impl Transfers {
             .open(cx, record.named(), Use::Live, env)
             .expect("a live block always has room");
         transfer.go_live(cx, record.label.clone(), overlay, self.tuning.fetcher, env);
+        self.overflow.count(cx.now, transfer);
         self.enqueue(cx.now, id, env);
         if env.catalog.blocks_of(id).count() > 1 {
             self.contest(id);
@@ -366,7 +363,9 @@ impl Transfers {
     }
 
     pub fn on_link_down(&mut self, cx: &mut Cx, peer: PeerId) {
-        self.reservations.on_link_down(peer);
+        self.horizon.on_link_down(peer);
+        self.postponed.on_link_down(peer);
+        self.scheduler.on_link_down(peer);
         for transfer in self.memory.iter_mut() {
             transfer.on_link_down(peer);
         }
@@ -376,14 +375,9 @@ impl Transfers {
         cx.counters.dropped.add(Dropped::UncheckablePiece, dropped);
     }
 
-    pub fn on_window_open(&mut self, peer: PeerId) {
-        let may_wait = |transfer: &Transfer| transfer.is_own() || !transfer.is_idle();
-        self.memory.change_where(may_wait, |transfer| transfer.on_window_open(peer));
-    }
-
-    /// A peer has reserved its downlink for a block, or for none.
+    /// A peer has no room for what is due after this block, or has room for all.
     pub fn on_reserve(&mut self, peer: PeerId, block: Option<BlockId>) {
-        self.reservations.on_reserve(peer, block);
+        self.scheduler.on_horizon(peer, block);
     }
 
     pub fn on_lost(&mut self, peer: PeerId, shipment: Shipment) {
@@ -394,7 +388,7 @@ impl Transfers {
 
     pub fn on_verdict(&mut self, cx: &mut Cx, id: BlockId, verdict: &Verdict, env: &Env) {
         if let Some(transfer) = self.memory.get_mut(id) {
-            if transfer.tier() == scheduler::Tier::Live && transfer.is_decoding() {
+            if transfer.is_timed() && transfer.is_decoding() {
                 self.delays.add(cx.now, transfer.age(cx.now));
                 let takes = scheduler::time_at(transfer, env.peers.capacity.downlink());
                 self.delivered.add(
@@ -463,17 +457,17 @@ impl Transfers {
     /// Runs every block's timers, and says whether any needs them again soon.
     pub fn tick(&mut self, cx: &mut Cx, is_requested: impl Fn(Root) -> bool, env: &Env) -> bool {
         self.ticks += 1;
-        self.turns.on_tick();
+        self.scheduler.on_tick();
         self.retire_missed(cx, env);
         self.memory.tend(cx, env);
-        self.promote_late(cx.now, env);
         self.finish_items_first(cx.now);
         self.review_delays(cx.now, env);
+        self.leave_out(cx, env);
         self.share_downlink(cx, is_requested, env);
         let is_reading = self.read_for_askers(cx, env);
         self.tend_waiting(cx, env);
         is_reading
-            || self.reservations.has_made_any()
+            || self.horizon.is_named()
             || !self.waiting.is_empty()
             || self.memory.iter().any(|transfer| {
                 transfer.fetcher().is_some() || transfer.is_spreading() || transfer.is_rationing()
@@ -482,7 +476,7 @@ impl Transfers {
 
     pub fn check_invariants(&self, env: &Env) {
         self.memory.check_invariants();
-        self.agenda.check_invariants(&self.memory);
+        self.scheduler.check_invariants(&self.memory);
         self.waiting.check_invariants();
         self.deferred.check_invariants();
         for transfer in self.memory.iter() {

@@ -44,7 +44,7 @@ impl Transfers {
     pub fn flowing_bytes(&self, now: Time) -> u64 {
         let flowing = self.memory.iter().filter(|transfer| {
             let is_recent = transfer.is_seeding() || now - transfer.gained_at() < STRAGGLERS;
-            let is_block = transfer.is_live() && transfer.tier() != scheduler::Tier::Items;
+            let is_block = transfer.is_timed() || transfer.is_contested();
             is_block && is_recent && now - transfer.used_at() < FLOWING
         });
         flowing.map(|transfer| transfer.held().layout().block_bytes().max(1)).max().unwrap_or(0)

@@ -22,6 +22,8 @@ tunable! {
     per_loss = 1.0;
     /// The least margin of seeds. A provider that has more than its quota need not wait for its farthest entry.
     seed_margin = 0.3;
+    /// That of items. Nobody waits for them yet, and they must leave their block most of its allowance.
+    item_seed_margin = 0.1;
     /// That margin rises by this many times the usual loss, since a chunk or its proof may be lost on two hops.
     seeds_per_loss = 3.0;
     /// While withholders are about, they are taken to waste this share of the seeds.
@@ -32,6 +34,8 @@ tunable! {
     averaging_ms = 1000.0, at least 1.0;
     /// A lane that brings nothing for this long is written off, and other providers are asked for the deficit.
     quiet_ms = 80.0;
+    /// Once most lanes are done, the others may be quiet for no longer than this, however long the block is.
+    ending_quiet_ms = 160.0;
     /// A lane that flows slowly is raced, or has its quota cut, only once the block has flowed for this long. Lanes come
     /// in bursts and over paths of different lengths, so their rates say nothing sooner.
     rate_span_ms = 400.0, at least 1.0;
@@ -78,8 +82,13 @@ pub(super) struct Quota {
 }
 
 impl Quota {
-    /// The quota of a slice. A stream may fill the links, and its seeds are paid for as they go, so both are least.
-    pub fn of_slice(loss: f64, lanes: usize, tuning: Tuning) -> Self {
+    /// That of a recipe which takes the place of its block, on links that have room: what is needed when a third of the
+    /// lanes fail. A very fast link would take all n chunks before its Stop arrived, and undo what the recipe has saved.
+    pub const OF_LONE_RECIPE: Self =
+        Self { relays: Some(1.6), seeds: None, needed_seeds: Some(1.1) };
+
+    /// The quota of a blob. Blobs may fill the links, and their seeds are paid for as they go, so both are least.
+    pub fn of_blob(loss: f64, lanes: usize, tuning: Tuning) -> Self {
         let times = |margin: f64| Some((1.0 + margin + tuning.per_loss * loss).min(ALL_CHUNKS));
         let own = (tuning.seed_margin_for(lanes) - tuning.margin) / (lanes.max(2) - 1) as f64;
         Self {

@@ -69,11 +69,15 @@ impl Transfers {
         most: usize,
         env: &Env,
     ) -> impl Iterator<Item = Piece> + use<'_> {
+        let order = self.order(cx.now, env);
         let transfer = self.memory.by_alias_mut(alias).expect("it has just given a piece");
         let indexes = transfer.rest_of_run(cx, after, most);
-        if after.hop != Hop::Seed && transfer.ticket().is_some_and(|it| it.is_excess()) {
-            let bytes = indexes.len() * transfer.held().layout().chunk_bytes();
-            self.shares.on_excess(cx.now, after.peer, bytes, env);
+        if after.hop != Hop::Seed && !indexes.is_empty() {
+            self.scheduler.end_turn(after.peer);
+            if order.is_postponed(transfer) {
+                let bytes = indexes.len() * transfer.held().layout().chunk_bytes();
+                self.postponed.spend(cx.now, after.peer, bytes, self.tuning.shares, env);
+            }
         }
         indexes.map_while(move |index| {
             let id = PieceId::Chunk(index as u16);

@@ -1,83 +1,60 @@
-//! The one order in which transfers get a link, and the choice of the next piece.
+//! The one order in which transfers get a link: earliest deadline first.
 //!
-//! The uplink serves the lowest key of these three:
+//! Blocks, items, recipes and slices all have a [`Deadline`]. It is their arrival, plus their proposer's
+//! [debt](super::shares), and never before their slot. So a transfer can be postponed, but later ones cannot pass it for ever.
+//! Old blocks have none at their senders. Their receivers ask for them in the order of the gets, and the
+//! askers take turns at what the uplink has to spare.
 //!
-//! | | it compares | in this order |
-//! |---|---|---|
-//! | 1 | the transfer's [`Tier`] | live, contested, items, old |
-//! | 2 | the receiver's [`Rank`] | entry, lane-mate, subscriber, asker |
-//! | 3 | the transfer's [`Turn`] | by its [`Ticket`], and then those that are ahead of their slots |
+//! A peer's downlink takes the transfers that have pieces for it in that order, so a stalled one holds up nothing.
+//! On the uplink each hop is due a little after the one that feeds it: see [`Rank`]. Among transfers of about one age the
+//! earlier hop therefore goes first, and in a backlog the earlier transfer.
 //!
-//! In an [overload](crate::overlay::Overlays::is_overloaded) the turn goes before the rank. Newer blocks would otherwise
-//! always have pieces of a higher rank, and the last receivers of older ones would starve.
+//! A sender can order only what it sends itself. A receiver that has no room for later transfers names its
+//! [horizon](super::horizon).
 //!
-//! A peer of the spare rank waits with the old blocks, whatever the transfer's tier. Those who ask for
-//! old blocks take [turns](super::turns), and have a part of the scavenger's pace whatever else waits for it.
-//!
-//! A peer's downlink is shared by tier and turn alone, which together are a transfer's [`Standing`].
-//! Blocks that shared a slow downlink would all be late, so they take it one after the other: a transfer
-//! waits while one before it has pieces for that peer. So a stalled block holds up nothing.
-//!
-//! Live blocks form one queue, oldest first, however long it grows. Two rules keep a proposer from delaying the others.
-//! One that publishes more than its [share](super::shares) queues behind itself, and for far more behind all ranks
-//! of the others. And a block that alone would make the next one late lets it pass.
-//!
-//! Nothing is chosen before it can leave. `egress` says when that is, for each [`Pace`].
+//! Nothing is chosen before it can leave. `egress` says when that is, for each [`Pace`](crate::egress::Pace).
 
 mod picking;
 mod quotas;
 mod tickets;
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 pub(crate) use self::picking::Outgoing;
-use super::Env;
+pub(super) use self::picking::Scheduler;
 use super::quota::WIRE_COST;
-use super::shares::Position;
 use super::transfer::Transfer;
-use crate::egress::Pace;
-use crate::signal::Alias;
+use super::{Env, Transfers};
 use crate::tunable::{millis, tunable};
-use crate::{Slot, Time, seconds};
+use crate::{Membership, Time, seconds};
 
 tunable! {
     /// A live block waits for an earlier one, if it can then still be in this long after its header.
     slack_ms = 1900.0;
     /// It waits for this long in any case, which lets a late one finish.
     least_wait_ms = 1100.0;
-    /// A block reserves the downlink once it could not be in this long after its header, if it had it alone.
-    /// The rest of its time is for the header's way here, the reservation's round trip and decoding.
-    pressed_ms = 1400.0;
-    /// A reservation moves on when its block will be in after this share of the sender's round trip.
-    lead = 0.7;
-    /// A block with a quota that takes a peer's downlink this long has it alone, even while this node has no piece of it to send.
+    /// A block that takes the slowest links this long is *long*: a round trip adds little to its time.
     long_block_ms = 700.0;
-    /// It has the link alone for this share of that time. Its last chunks come by few lanes, and leave room.
-    hold = 0.8;
-    /// A block waits for the rest of the last one's quota for up to this share of the time that it takes the peer's downlink.
-    overlap_wait = 1.0;
+    /// Each [rank](Rank) of receivers, and each level of a feed, is due this long after the one before. With much less, a
+    /// block that takes a second holds up the copies of the next, and the links idle in between.
+    hop_ms = 1200.0;
+    /// That time while the network is overloaded. Links then never idle, and the oldest block must not wait for later ones.
+    overloaded_hop_ms = 400.0;
+    /// An equivocator's blocks, unused items and stale blocks are postponed by this long. Nobody should wait for them.
+    postponed_ms = 15000.0;
+    /// A peer that has used up its grant sleeps for this much longer, so that it resumes in a burst.
+    batching_ms = 8.0, at least 1.0;
 }
 
 impl Tuning {
     /// How long a block that `takes` so long may wait for one that is far longer.
-    fn patience(self, takes: Duration) -> Duration {
+    pub(super) fn patience(self, takes: Duration) -> Duration {
         millis(self.slack_ms).saturating_sub(takes).max(millis(self.least_wait_ms))
     }
 }
 
 /// A live block is late after this long.
 pub(super) const DEADLINE: Duration = Duration::from_secs(2);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Tier {
-    Live,
-    /// A live block that is one of several for its slot.
-    Contested,
-    /// Items that go ahead of their block.
-    Items,
-    Old,
-}
 
 /// What a peer is to a transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -92,130 +69,114 @@ pub(crate) enum Rank {
     Asker,
     /// It gets seeds that are of use only if earlier ones fail.
     LateEntry,
-    /// It has drawn more than an honest peer usually needs, or has a low priority among too many.
+    /// It asks for an old block, has drawn more than an honest peer usually needs, or has a low priority among too many.
     Spare,
 }
 
-impl Rank {
-    pub const COUNT: usize = Self::Spare as usize + 1;
-}
-
-/// What a piece is sent for. The lowest goes first.
+/// When a transfer is due, and what tells equals apart: blobs go as they began, and before the block that they make.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Priority(pub Tier, pub Rank);
+pub(super) struct Deadline(Time, Time);
 
-impl Priority {
-    /// What is spare waits with the old blocks, whatever transfer it is of.
-    pub fn of(tier: Tier, rank: Rank) -> Self {
-        Self(if rank == Rank::Spare { Tier::Old } else { tier }, rank)
-    }
+impl Deadline {
+    /// That of old blocks, and of all else that goes only when the uplink has room to spare.
+    pub const NONE: Self = Self(Time::NEVER, Time::NEVER);
 
-    pub fn pace(self) -> Pace {
-        match self {
-            Self(Tier::Live, Rank::Entry) => Pace::Seed,
-            Self(Tier::Live, _) => Pace::Live,
-            _ => Pace::Scavenger,
+    /// The deadline of the hop to a peer of this rank, whose feed has this level.
+    fn of_hop(self, (rank, level): (Rank, u32), tuning: Tuning) -> Self {
+        match rank {
+            Rank::Spare => Self::NONE,
+            _ => Self(self.0 + millis(tuning.hop_ms) * (rank as u32 + level), self.1),
         }
     }
+
+    /// True if this transfer comes after the `other`, and is no part of the same block.
+    pub fn is_after(self, other: Self) -> bool {
+        self.0 > other.0
+    }
 }
 
-/// A transfer's position among those of its tier.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Turn {
-    Queued(Position, Part),
-    /// Its slot is over, though links have room. So it has missed its time, as in an outage, and no queue has made it late.
-    Stale(Reverse<Slot>, Part),
-    /// Its slot has not begun.
-    Early(Slot, Part),
-    /// Items go as they came. Old blocks take turns, so that the askers of one cannot starve the rest.
-    Any,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Part {
-    Recipe,
-    Block,
-}
-
-/// A live transfer's place in the queue.
+/// What a live transfer was given as it began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Ticket {
-    position: Position,
+    due_at: Time,
     /// When the slowest links would have it, if they had nothing else to carry.
     through_at: Time,
-    /// How long it waits behind its proposer's earlier blocks, if those are in excess.
-    pub debt: Duration,
+    /// How long it is postponed in a long backlog, since its proposer has published more than its share.
+    debt: Duration,
     /// True if the slowest links need longer for it than the deadline.
     pub is_oversized: bool,
-    /// The block that joined the queue just before it.
-    after: Option<Alias>,
+    /// False for items that no signed block is long enough to use.
+    is_backed: bool,
 }
 
 impl Ticket {
-    /// True if its proposer has published far more than its share.
-    pub fn is_excess(self) -> bool {
-        self.position.is_excess
-    }
-
-    pub fn is_flood(self) -> bool {
-        self.position.is_flood
+    pub fn is_in_debt(self) -> bool {
+        !self.debt.is_zero()
     }
 
     pub fn at(now: Time) -> Self {
-        Self {
-            position: Position { is_excess: false, place: now, is_flood: false },
-            through_at: now,
-            debt: Duration::ZERO,
-            is_oversized: false,
-            after: None,
-        }
+        let debt = Duration::ZERO;
+        Self { due_at: now, through_at: now, debt, is_oversized: false, is_backed: true }
     }
 }
-
-/// A transfer goes before those with a higher standing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Standing(Tier, Turn);
 
 /// The order at one moment.
 #[derive(Clone, Copy)]
-pub(super) struct Order {
-    pub slot: Slot,
-    first_live: Slot,
+pub(super) struct Order<'a> {
     pub now: Time,
-    pub is_overloaded: bool,
+    members: &'a Membership,
+    counts_debts: bool,
+    tuning: Tuning,
 }
 
-impl Order {
-    pub fn at(now: Time, env: &Env) -> Self {
-        let members = &env.peers.members;
-        Self {
-            now,
-            slot: members.slot(),
-            first_live: *members.live_slots().start(),
-            is_overloaded: env.overlays.is_overloaded(now),
+impl Transfers {
+    pub(super) fn order<'a>(&self, now: Time, env: &Env<'a>) -> Order<'a> {
+        let (members, counts_debts) = (&env.peers.members, self.shares.counts_debts(now));
+        let mut tuning = self.tuning.scheduler;
+        if env.overlays.is_overloaded(now) {
+            tuning.hop_ms = tuning.overloaded_hop_ms;
         }
+        Order { now, members, counts_debts, tuning }
+    }
+}
+
+impl Order<'_> {
+    /// How long its proposer's debt postpones a transfer.
+    pub fn debt(self, transfer: &Transfer) -> Duration {
+        transfer.ticket().filter(|_| self.counts_debts).map_or(Duration::ZERO, |it| it.debt)
     }
 
-    pub fn standing(self, transfer: &Transfer) -> Standing {
-        let slot = transfer.id().slot;
-        let part = if transfer.label().is_block() { Part::Block } else { Part::Recipe };
-        let is_just_published = transfer.is_own() && transfer.age(self.now) < DEADLINE;
-        let turn = match transfer.ticket().filter(|_| transfer.tier() != Tier::Items) {
-            None => Turn::Any,
-            Some(_) if slot > self.slot => Turn::Early(slot, part),
-            Some(ticket) if ticket.position.is_excess => Turn::Queued(ticket.position, part),
-            Some(_)
-                if slot < self.first_live && !transfer.may_outlast_slot() && !is_just_published =>
-            {
-                Turn::Stale(Reverse(slot), part)
-            }
-            // An own block's first seed goes at once, and gives it its place at the peers.
-            Some(_) if transfer.is_unannounced() => {
-                Turn::Queued(Ticket::at(Time::ZERO).position, part)
-            }
-            Some(ticket) => Turn::Queued(ticket.position, part),
+    /// True while a debt keeps a transfer from being due.
+    pub fn is_postponed(self, transfer: &Transfer) -> bool {
+        self.counts_debts
+            && transfer.ticket().is_some_and(|it| it.is_in_debt() && self.now < it.due_at + it.debt)
+    }
+
+    pub fn deadline(self, transfer: &Transfer) -> Deadline {
+        let Some(ticket) = transfer.ticket() else { return Deadline::NONE };
+        let (slot, members) = (transfer.id().slot, self.members);
+        // It began long after its slot, as after an outage, and links have room. So no queue has made it late.
+        let is_stale = || {
+            let slots = members.calendar().distance(members.slot(), slot).min(u16::MAX.into());
+            slot < *members.live_slots().start()
+                && members.slot_duration() * slots as u32 > transfer.age(self.now) + DEADLINE
+                && !transfer.may_outlast_slot()
+                && !(transfer.is_own() && transfer.age(self.now) < DEADLINE)
         };
-        Standing(transfer.tier(), turn)
+        let due_at = if slot > members.slot() {
+            ticket.due_at.max(members.end_of(slot).before(members.slot_duration())).max(self.now)
+        } else if transfer.is_contested()
+            || (slot < members.slot() && (!ticket.is_backed || is_stale()))
+        {
+            ticket.due_at + millis(self.tuning.postponed_ms)
+        } else if transfer.is_unannounced() {
+            // An own block's first seed goes at once, and gives it its place at the peers.
+            Time::ZERO
+        } else {
+            ticket.due_at + self.debt(transfer)
+        };
+        let is_blob = !transfer.label().is_block();
+        Deadline(due_at, transfer.started_at() + if is_blob { Duration::ZERO } else { DEADLINE })
     }
 }
 
@@ -232,57 +193,6 @@ pub(super) fn pace(env: &Env) -> f64 {
 /// How many proposers share a slot.
 pub(super) fn proposers(env: &Env) -> u32 {
     env.peers.members.proposers_per_slot(env.peers.members.slot()).max(1) as u32
-}
-
-/// A transfer that may have a piece for a peer of some rank. The fields are in the order of their weight.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Candidate {
-    tier: Tier,
-    is_excess: bool,
-    /// The rank with which it competes against other transfers, and is paced.
-    precedence: Rank,
-    /// Subscribers that draw more than their share of earlier blocks must not hold up those that do not.
-    level: u32,
-    turn: Turn,
-    rank: Rank,
-    tie: u64,
-    alias: Alias,
-    is_old: bool,
-}
-
-impl Candidate {
-    /// Of two that are otherwise equal, live ones go by the first of the `ties`, and old ones by the second.
-    pub fn new(
-        alias: Alias,
-        Standing(own_tier, turn): Standing,
-        (rank, level): (Rank, u32),
-        ties: [u64; 2],
-    ) -> Self {
-        let Priority(tier, _) = Priority::of(own_tier, rank);
-        let is_excess = matches!(turn, Turn::Queued(position, _) if position.is_excess);
-        let tie = ties[usize::from(tier == Tier::Old)];
-        Self {
-            tier,
-            is_excess,
-            precedence: rank,
-            rank,
-            level,
-            turn,
-            tie,
-            alias,
-            is_old: own_tier == Tier::Old,
-        }
-    }
-
-    /// This candidate in an overload, where all ranks that a live block needs compete as one.
-    pub fn in_overload(self) -> Self {
-        let is_needed = self.tier == Tier::Live && self.rank <= Rank::Asker;
-        Self { precedence: if is_needed { Rank::Entry } else { self.rank }, ..self }
-    }
-
-    fn priority(&self) -> Priority {
-        Priority(self.tier, self.precedence)
-    }
 }
 
 #[cfg(test)]

@@ -5,6 +5,7 @@ use super::turns::MAX_READS;
 use super::waiting::PROOF_PATIENCE;
 use super::*;
 use crate::catalog::Meaning;
+use crate::egress::Pace;
 use crate::fixture::*;
 use crate::seam::Report;
 use crate::signal::Demand;
@@ -169,12 +170,13 @@ impl Rig {
     }
 
     pub fn next(&mut self) -> Option<Outgoing> {
-        self.world.call(|cx, env| self.transfers.next(cx, |_, _| true, env))
+        self.world.call(|cx, env| self.transfers.next(cx, |_| true, |_, _| true, env))
     }
 
-    /// The pieces of one priority that can go now.
-    pub fn drain(&mut self, only: Priority) -> Vec<(PeerId, PieceId)> {
-        let next = || self.world.call(|cx, env| self.transfers.next(cx, |_, p| p == only, env));
+    /// The pieces of one pace that can go now.
+    pub fn drain(&mut self, only: Pace) -> Vec<(PeerId, PieceId)> {
+        let next =
+            || self.world.call(|cx, env| self.transfers.next(cx, |_| true, |_, p| p == only, env));
         std::iter::from_fn(next).take(9999).map(|next| (next.peer, next.piece.id)).collect()
     }
 
@@ -446,7 +448,7 @@ fn askers_take_turns_on_the_uplink_however_many_blocks_each_asks_for() {
 }
 
 #[test]
-fn an_old_block_has_a_part_of_the_uplink_while_peers_ask_for_a_contested_one() {
+fn an_old_block_has_half_of_the_uplink_once_a_peer_has_had_its_portions_of_a_contested_one() {
     let mut rig = Rig::new();
     let (old, live) = (Sample::new(OLD, 32), Sample::new(SLOT, 128));
     rig.fetch(old.header, Goal::Block);
@@ -454,10 +456,11 @@ fn an_old_block_has_a_part_of_the_uplink_while_peers_ask_for_a_contested_one() {
     rig.announce(live.header);
     rig.announce(header_by(PROPOSER, SLOT, 9, 1));
     rig.verdict(&live);
-    rig.want(PeerId(2), live.header, set(0..128));
+    rig.want(PeerId(2), live.header, set(0..256));
+    assert!(rig.drain(Pace::Live).len() < 140);
     rig.want(PeerId(3), old.header, set(0..32));
     let alias = rig.get(old.header).unwrap().alias();
-    assert_eq!((0..40).filter(|_| rig.next().unwrap().piece.alias == alias).count(), 10);
+    assert_eq!((0..24).filter(|_| rig.next().unwrap().piece.alias == alias).count(), 12);
 }
 
 #[test]

@@ -51,7 +51,6 @@ use crate::explain::Origin;
 use crate::label::Label;
 use crate::overlay::Overlay;
 use crate::signal::{Alias, Goal, Signal};
-use crate::timing::OVERDUE;
 use crate::wire::{Message, PieceId};
 use crate::{Epoch, IndexSet, Output, PeerId, Time};
 
@@ -305,21 +304,22 @@ impl Transfer {
         self.state = State::Publishing(Box::new(seeder));
     }
 
-    pub fn set_ticket(&mut self, ticket: Ticket) {
-        self.live.iter_mut().for_each(|live| live.ticket = ticket);
+    pub fn change_ticket(&mut self, change: impl FnOnce(&mut Ticket)) {
+        if let Some(live) = &mut self.live {
+            change(&mut live.ticket);
+        }
     }
 
-    /// Earlier blocks fill the link ahead of it.
     pub fn set_lag(&mut self, lag: Duration) {
         let is_limited = self.limit.is_some() || self.awaits_quota() || self.is_whole();
-        let debt = self.ticket().map_or(Duration::ZERO, |it| it.debt.min(OVERDUE));
-        self.lag = if is_limited { lag.max(debt) } else { Duration::ZERO };
+        self.lag = if is_limited { lag } else { Duration::ZERO };
     }
 
     pub fn lag(&self) -> Duration {
         self.lag
     }
 
+    /// Earlier blocks fill the link ahead of it.
     pub fn on_queued(&mut self, now: Time) {
         self.live.iter_mut().for_each(|live| live.inflow.queued_at = now);
     }

@@ -44,6 +44,7 @@ impl Builder {
         check_ceiling("max_up_mbps", config.max_up)?;
         check_ceiling("serve_mbps", config.max_serve)?;
         check_ceiling("max_down_mbps", config.max_down)?;
+        check_range("dscp", self.dscp, 0..=63)?;
         let retained = config.retained_slots.unwrap_or(config.calendar().retained());
         check_range("number of retained slots", retained, Config::RETENTIONS)?;
         check_range("number of rounds in a height", config.rounds_per_height.get(), ROUNDS)?;

@@ -49,7 +49,7 @@ impl Builder {
         config.last_signed = store.guard().last_slot();
         config.last_recorded = store.guard().last_recorded();
         config.unrecorded = store.guard().unrecorded();
-        let socket = self.socket.map_or_else(|| bind(self.listen), Ok)?;
+        let socket = self.socket.map_or_else(|| bind(self.listen, self.dscp), Ok)?;
         let (local_addr, max_block_bytes) = (socket.local_addr(), config.max_block_bytes);
         config.socket = places::of_socket(local_addr);
         config.origin = places::origin(&self.data_dir);
@@ -211,9 +211,11 @@ fn guess_slot(
     likely.max(newest.min(calendar.last_to_keep(likely)))
 }
 
-fn bind(address: SocketAddr) -> Result<Box<dyn Socket>, StartError> {
+fn bind(address: SocketAddr, dscp: u8) -> Result<Box<dyn Socket>, StartError> {
     let refused = |cause| StartError::Bind { address, setting: "listen", cause };
-    Ok(Box::new(UdpSocket::bind(address).map_err(refused)?))
+    let socket = UdpSocket::bind(address).map_err(refused)?;
+    let unmarked = |cause| StartError::Bind { address, setting: "dscp", cause };
+    Ok(Box::new(if dscp == 0 { socket } else { socket.with_dscp(dscp).map_err(unmarked)? }))
 }
 
 fn list_epochs(

@@ -5,6 +5,7 @@
 
 mod addresses;
 mod clients;
+mod cpu;
 pub mod crew;
 mod disk;
 mod early;
@@ -44,6 +45,7 @@ use crate::transport::Transport;
 use crate::turn::{self, Host};
 pub use addresses::AddressBook;
 pub use clients::Clients;
+use cpu::CpuMeter;
 pub use disk::DiskThreads;
 use inbox::Inbox;
 pub use items::{Items, SharedStock};
@@ -109,10 +111,15 @@ impl Driver {
         let mut ticker = Ticker::new(&self);
         let mut load = Load::new(self.now.real);
         let mut log = Log::default();
+        let mut cpu = CpuMeter::new(Instant::now());
         let mut more = true;
         while !inbox.is_stopping() && self.refusal.is_none() {
             log.intercept();
+            let began = Instant::now();
             more = self.turn(&mut inbox, more);
+            if let Some(share) = cpu.after_turn([began, Instant::now()], self.workers.is_behind()) {
+                self.handle(live::Input::CpuLoad(share));
+            }
             load.review(self.now.real);
             // On a fast local network, a block would wait longer for helpers than they save.
             self.transport.helpers.is_network_busy =

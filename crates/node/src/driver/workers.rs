@@ -107,6 +107,11 @@ impl Workers {
         self.coding.clone()
     }
 
+    /// True if a rebuild has yet to begin.
+    pub fn is_behind(&self) -> bool {
+        !self.rebuilds.queue().is_empty()
+    }
+
     /// Gets memory ready for a block that is on its way, or that this node is about to publish.
     pub fn prepare(&self, Need { layouts, may_draft }: Need) {
         let prepare = if may_draft { swell_codec::prepare_for_draft } else { swell_codec::prepare };

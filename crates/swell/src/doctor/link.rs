@@ -13,6 +13,16 @@ pub(super) fn check(findings: &mut Findings, status: &Status) {
     findings.ok("link", link(status));
 
     let swarm = &status.swarm;
+    if swarm.up_shared {
+        let found = "another flow keeps a queue in front of the uplink, and blocks wait in it";
+        let fix = "put fq_codel or CAKE on the slowest hop, such as `tc qdisc replace dev eth0 root cake \
+            bandwidth 95mbit diffserv4`, and set `dscp = 34`; or limit the other flow";
+        findings.warn("link", found, fix);
+    }
+    if let Some(mbps) = swarm.cpu_limit_mbps {
+        let found = format!("the CPU carries {mbps:.0} Mbps, which is less than the link");
+        findings.warn("cpu", found, "give the node more cores, or a higher CPU quota");
+    }
     let largest = swarm.blocks.iter().map(|block| block.block_bytes).max().unwrap_or(0);
     let directions = [
         ("uplink", "max_up_mbps", swarm.up_mbps, swarm.up_confidence),

@@ -2,10 +2,13 @@
 
 use super::Event::*;
 use super::State::*;
+use super::probe::MAX_TRIES;
 use super::*;
+use crate::capacity::meter::LossCounts;
 use crate::fixture::assert_near;
 
 const RATE: f64 = 1e6;
+const SPAN: Duration = Duration::from_millis(200);
 
 /// A measured link in this state, with a probe under way.
 fn controller(direction: Direction, state: State) -> Controller {
@@ -30,7 +33,7 @@ fn lucky_reference_paths_do_not_overturn_a_measured_rate() {
     controller.begin_probe();
     let full = Reading { dispersion: 1.5, queue: Duration::from_millis(90), ..Reading::default() };
     let lucky = Reading { rate: 1.4 * RATE, median_rate: 1.01 * RATE, paths: 8, ..full };
-    controller.on_train(Some(lucky), false);
+    controller.on_train(Some(lucky), SPAN, false);
     assert_eq!(controller.rate(), RATE);
 }
 
@@ -152,7 +155,7 @@ fn a_probe_ends_if_its_trains_show_nothing() {
     for reading in [None, reading(0.0, 100.0, 1.0), reading(1e4, 100.0, 0.0)] {
         let mut controller = Controller::new(Tuning::default(), Direction::Up, None, None);
         controller.begin_probe();
-        (0..=MAX_TRIES).for_each(|_| _ = controller.on_train(reading, false));
+        (0..=MAX_TRIES).for_each(|_| _ = controller.on_train(reading, SPAN, false));
         assert_eq!(controller.train(), None);
     }
 }
@@ -162,7 +165,8 @@ fn helpers_that_send_little_do_not_show_a_downlink_to_be_full() {
     let mut controller = Controller::new(Tuning::default(), Direction::Down, None, None);
     controller.guess(RATE);
     controller.begin_probe();
-    (0..MAX_TRIES).for_each(|_| _ = controller.on_train(reading(RATE / 50.0, 100.0, 0.0), false));
+    (0..MAX_TRIES)
+        .for_each(|_| _ = controller.on_train(reading(RATE / 50.0, 100.0, 0.0), SPAN, false));
     assert_near(controller.rate(), RATE);
 }
 

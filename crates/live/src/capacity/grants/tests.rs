@@ -132,7 +132,7 @@ fn a_forgotten_peer_leaves_neither_a_share_nor_a_delay() {
     link.grants.forget(PEER);
     link.pass(STEP, 1.0, false);
     assert_eq!(link.share(PEER), 0.0);
-    assert_eq!(link.grants.queue(), Duration::ZERO);
+    assert_eq!(link.grants.own_queue(), Duration::ZERO);
 }
 
 #[test]
@@ -142,7 +142,7 @@ fn the_queue_is_the_median_of_the_picked_paths_latest_delays() {
         link.grants.on_piece(PeerId(peer), ms(delay_ms));
     }
     link.pass(STEP, 1.0, false);
-    assert_eq!(link.grants.queue(), ms(30));
+    assert_eq!(link.grants.own_queue(), ms(30));
 }
 
 #[test]
@@ -150,9 +150,9 @@ fn nothing_is_reconsidered_within_a_step() {
     let mut link = Downlink::with_queue(ms(10));
     link.grants.on_piece(PEER, ms(20));
     link.pass(STEP - NANO, 1.0, false);
-    assert_eq!(link.grants.queue(), ms(10));
+    assert_eq!(link.grants.own_queue(), ms(10));
     link.pass(NANO, 1.0, false);
-    assert_eq!(link.grants.queue(), ms(20));
+    assert_eq!(link.grants.own_queue(), ms(20));
 }
 
 #[test]

@@ -220,6 +220,7 @@ impl Model {
             lost: std::mem::take(lost),
             sent_at,
             queue,
+            round_trip_queue: queue,
             link_bytes: self.sent_bytes,
         };
         self.on_the_way.push_back((at, peer, sample));

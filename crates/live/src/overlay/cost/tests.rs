@@ -3,12 +3,34 @@ use crate::fixture::assert_near;
 
 /// The model of a node with 1,000 kB/s each way, whose contacts claim these uplinks and downlinks.
 fn model(claims: &[(u32, u32)]) -> CostModel {
-    let load = |&(uplink_kb_per_s, downlink_kb_per_s): &(u32, u32)| Load {
-        uplink_kb_per_s,
-        downlink_kb_per_s,
-        ..Load::default()
+    after_deliveries(0, claims)
+}
+
+fn after_deliveries(deliveries: u32, claims: &[(u32, u32)]) -> CostModel {
+    let load = |&(uplink_kb_per_s, downlink_kb_per_s): &(u32, u32)| {
+        (Load { uplink_kb_per_s, downlink_kb_per_s, ..Load::default() }, deliveries)
     };
     CostModel::of(Tuning::default(), LinkRates { up: 1e6, down: 1e6 }, claims.iter().map(load))
+}
+
+#[test]
+fn a_claim_is_capped_by_the_median_link_in_its_faster_direction() {
+    let cap = |link| model(&[link, link, link, (u32::MAX, u32::MAX)]).believed(1e12, 0);
+    assert_eq!([cap((1000, 5000)), cap((5000, 1000))], [MAX_CLAIM * 5e6; 2]);
+}
+
+#[test]
+fn deliveries_double_a_believed_uplink_up_to_its_claim_and_only_where_uplink_is_short() {
+    let mut claims = vec![(100, 1000); 8];
+    claims.push((20_000, 1000));
+    let believed = [0, 1, 2, 3].map(|deliveries| model(&claims).believed(2e7, deliveries));
+    assert_eq!(believed, [4e6, 8e6, 16e6, 2e7]);
+    assert_near(after_deliveries(1, &claims).mean_uplink, 9.8e5);
+    let most = MAX_CLAIM * 1e6 * Tuning::default().earned_doublings.exp2();
+    assert_near(model(&claims).believed(1e12, u32::MAX), most);
+
+    claims[..8].fill((1000, 1000));
+    assert_near(after_deliveries(3, &claims).believed(2e7, 3), MAX_CLAIM * 1e6);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Which feed of a block is served next.
+//! How soon each feed of a block is due.
 //!
 //! A live block's feeds are served by their *level*, and those of one level take turns. A feed's level
 //! rises with each *portion* that it has drawn, for whatever reason. So a peer that asks again, claims
@@ -7,19 +7,13 @@
 //! nothing. The higher levels, and old blocks, get only what the uplink has to spare.
 
 use super::{Feed, Feeds, Log, Tuning};
-use crate::links::Links;
+use crate::PeerId;
 use crate::transfers::scheduler::Rank;
-use crate::transfers::turns::CROWD;
 use crate::transfers::verified::Verified;
 use crate::wire::Hop;
-use crate::{PeerId, Time};
 
 /// A portion has so many pieces more, for the losses of a log that is still short.
 pub(super) const FREE_PIECES: u32 = 16;
-/// The asker whose turn it is has one in so many of an old block's pieces, even if they have gone to others.
-pub(super) const TURN_PART: u32 = 4;
-/// So many askers are looked through for one that wants another chunk.
-const MAX_LOOKS: usize = 64;
 
 impl Feeds {
     /// Opens a standing feed of the lane, unless the peer has a feed, has said stop, or would be a spare
@@ -73,7 +67,7 @@ impl Feeds {
             (feed.priority, feed.takes_lane) = (priority.min(u16::MAX.into()) as u32, takes_lane);
             self.takers.insert(peer.0);
             if self.takers() - 1 == self.room {
-                self.requeue();
+                self.is_reordered = true;
             }
         }
     }
@@ -98,57 +92,50 @@ impl Feeds {
         (if level < spare_level as u32 { rank } else { Rank::Spare }, level)
     }
 
-    /// The level of the feed of this rank that is served next.
-    pub fn first_level(&self, rank: Rank) -> u32 {
-        self.ready[rank as usize].front().map_or(0, |&(level, _)| level)
+    /// The rank and the level of a peer's feed, if that may have something to send.
+    pub fn standing_of(&self, peer: PeerId) -> Option<(Rank, u32)> {
+        self.feeds.get(&peer).filter(|feed| feed.is_scheduled).map(|feed| self.standing(feed))
     }
 
-    /// Sorts the ready feeds again, after a change that bears on all their levels.
-    pub(super) fn requeue(&mut self) {
-        for (_, peer) in std::mem::take(&mut self.ready).into_iter().flatten() {
-            self.enqueue(peer);
+    /// The peers whose feeds may have something to send, in no order.
+    pub fn scheduled_peers(&self) -> impl Iterator<Item = PeerId> {
+        self.feeds.iter().filter(|(_, feed)| feed.is_scheduled).map(|(&peer, _)| peer)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.scheduled == 0
+    }
+
+    /// True if a feed lacks its place in its peer's queue.
+    pub fn has_news(&self) -> bool {
+        !self.woken.is_empty() || (self.is_reordered && !self.is_idle())
+    }
+
+    /// Says whether all feeds need new places, as they do if the block's deadline `has_moved`. They then count as woken.
+    pub fn take_reordered(&mut self, has_moved: bool) -> bool {
+        let is_reordered = std::mem::take(&mut self.is_reordered) || has_moved;
+        if is_reordered && self.woken.len() < self.scheduled {
+            let mut peers = Vec::from_iter(self.scheduled_peers());
+            peers.sort_unstable();
+            self.woken = peers.into();
         }
+        is_reordered
     }
 
-    /// The spare feeds that may have something to send. All of an old block's are spare.
-    pub fn ready_spares(&self) -> impl Iterator<Item = PeerId> {
-        self.ready[Rank::Spare as usize].iter().map(|&(_, peer)| peer)
+    /// The next feed that needs a place.
+    pub fn take_woken(&mut self) -> Option<PeerId> {
+        self.woken.pop_front()
     }
 
-    /// Makes a feed of an old block the next to be served, and says whether it is ready.
-    pub fn put_first(&mut self, peer: PeerId) -> bool {
-        let position = self.ready_spares().position(|other| other == peer);
-        let position = position.filter(|_| !self.is_live);
-        position.inspect(|&at| self.ready[Rank::Spare as usize].rotate_left(at)).is_some()
-    }
-
-    /// Lets the chunks of an old block that nobody has been sent go first, since askers can have the others
-    /// from each other. So a lone holder that all ask sends little twice. Whoever's turn it is keeps a part.
-    pub(super) fn favour_unsent(&mut self, now: Time, held: &Verified, links: &Links) {
-        self.picks = self.picks.wrapping_add(1);
-        self.preferred = held.chunks().difference(&self.sent);
-        if self.picks.is_multiple_of(TURN_PART) || self.preferred.is_empty() {
-            return;
+    /// Says which peers want a chunk that no asker has been sent. Proofs go first, so in a crowd one that asks for those
+    /// does not count. A leech would be favoured without end, and sent no chunk.
+    pub fn wants_unsent(&self, held: &Verified, is_crowd: bool) -> impl Fn(PeerId) -> bool {
+        let unsent = held.chunks().difference(&self.sent);
+        move |peer| {
+            self.feeds.get(&peer).is_some_and(|feed| {
+                feed.wanted_chunks.first_common(&unsent).is_some()
+                    && !(is_crowd && feed.wanted_proofs.first_common(held.proofs()).is_some())
+            })
         }
-        // Proofs go first, so a leech that kept asking for them would be favoured without end, and sent no chunk.
-        let is_crowd = self.ready[Rank::Spare as usize].len() > CROWD;
-        let wants_unsent = |peer: PeerId| {
-            let feed = &self.feeds[&peer];
-            feed.wanted_chunks.first_common(&self.preferred).is_some()
-                && !(is_crowd && feed.wanted_proofs.first_common(held.proofs()).is_some())
-                && links.get(peer).and_then(|link| link.ready_at()).is_some_and(|at| at <= now)
-        };
-        let position = self.ready_spares().take(MAX_LOOKS).position(wants_unsent);
-        let queue = &mut self.ready[Rank::Spare as usize];
-        if let Some(feed) = position.and_then(|at| queue.remove(at)) {
-            queue.push_front(feed);
-        }
-    }
-
-    /// Puts a feed behind the others of its level.
-    pub(super) fn enqueue(&mut self, peer: PeerId) {
-        let (rank, level) = self.standing(&self.feeds[&peer]);
-        let queue = &mut self.ready[rank as usize];
-        queue.insert(queue.partition_point(|&(other, _)| other <= level), (level, peer));
     }
 }

@@ -1,101 +1,20 @@
-//! Picks the next piece of the next feed, and puts to sleep the feeds whose links are not ready.
-
-use std::cmp::Reverse;
-use std::time::Duration;
+//! Picks the next piece of a feed.
 
 use super::quotas::Quota;
 use super::{Feed, Feeds, Pick};
-use crate::links::Links;
-use crate::transfers::scheduler::Rank;
 use crate::transfers::verified::Verified;
-use crate::tunable::millis;
 use crate::wire::{Hop, PieceId};
-use crate::{IndexSet, PeerId, Purpose, Time};
-
-/// A feed sleeps no longer than this, since a silent peer may answer, and a grant may grow.
-pub(super) const MAX_SLEEP: Duration = Duration::from_millis(50);
-/// A feed that waits for another block looks again no sooner than this, however it is tuned.
-const MIN_SLEEP: Duration = Duration::from_millis(1);
+use crate::{IndexSet, PeerId, Purpose};
 
 impl Feeds {
-    /// When the first of the feeds that are asleep wakes.
-    pub fn woken_at(&self) -> Time {
-        self.asleep.peek().map_or(Time::NEVER, |&Reverse((until, _))| until)
-    }
-
-    /// When a feed may next have something to send, and when one of the spare rank may.
-    pub fn deadlines(&self) -> [Time; 2] {
-        let woken_at = self.woken_at();
-        let has = |rank| !self.ready[rank as usize].is_empty();
-        [
-            if [Rank::Mate, Rank::Subscriber, Rank::Asker].into_iter().any(has) {
-                Time::ZERO
-            } else {
-                woken_at
-            },
-            if has(Rank::Spare) { Time::ZERO } else { Time::NEVER },
-        ]
-    }
-
-    /// Whether a peer's feed has pieces to send, other than spare ones.
-    pub fn has_pieces_for(&self, peer: PeerId) -> bool {
-        let feed = self.feeds.get(&peer).filter(|feed| feed.is_scheduled && !feed.is_stopped);
-        feed.is_some_and(|feed| self.standing(feed).0 != Rank::Spare)
-    }
-
-    /// Wakes the feeds whose sleep is over, and gives the ranks that may have something to send.
-    pub fn ready_ranks(&mut self, now: Time) -> impl Iterator<Item = Rank> + use<> {
-        while let Some(&Reverse((until, peer))) = self.asleep.peek()
-            && until <= now
-        {
-            self.asleep.pop();
-            self.enqueue(peer);
-        }
-        let ready = |rank| (!self.ready[rank as usize].is_empty()).then_some(rank);
-        [Rank::Mate, Rank::Subscriber, Rank::Asker, Rank::Spare].map(ready).into_iter().flatten()
-    }
-
-    /// The next piece for a feed of this rank, but for those that `must_wait` for another block.
-    pub fn next(
-        &mut self,
-        now: Time,
-        rank: Rank,
-        held: &Verified,
-        links: &Links,
-        must_wait: impl Fn(PeerId) -> bool,
-    ) -> Option<Pick> {
-        if !self.is_live {
-            self.favour_unsent(now, held, links);
-        }
-        loop {
-            let (level, peer) = *self.ready[rank as usize].front()?;
-            let link = links.get(peer).expect("a feed has a link");
-            let pick = match link.ready_at() {
-                Some(at) if at <= now && !must_wait(peer) => self.take(peer, held),
-                not_yet => {
-                    let batching = millis(self.tuning.batching_ms).max(MIN_SLEEP);
-                    let until =
-                        not_yet.unwrap_or(Time::NEVER).clamp(now, now + MAX_SLEEP) + batching;
-                    self.asleep.push(Reverse((until, peer)));
-                    None
-                }
-            };
-            if let Some(pick) = pick {
-                self.feeds.get_mut(&pick.peer).expect("a served feed exists").drawn += 1;
-            }
-            self.sent_in_burst += 1;
-            let standing = pick.map(|_| self.standing(&self.feeds[&peer]));
-            if standing != Some((rank, level)) || self.sent_in_burst >= self.burst {
-                self.sent_in_burst = 0;
-                self.ready[rank as usize].pop_front();
-                if pick.is_some() {
-                    self.enqueue(peer);
-                }
-            }
-            if pick.is_some() {
-                return pick;
-            }
-        }
+    /// The next piece for a peer whose feed is scheduled. If there is none, the feed goes idle.
+    pub fn next(&mut self, peer: PeerId, held: &Verified) -> Option<Pick> {
+        let pick = self.take(peer, held);
+        let feed = self.feeds.get_mut(&peer).expect("a scheduled feed exists");
+        feed.drawn += u32::from(pick.is_some());
+        feed.is_scheduled = pick.is_some();
+        self.scheduled -= usize::from(pick.is_none());
+        pick
     }
 
     /// Picks these chunks for the feed that has just been served from its log, as far as they are its next and
@@ -115,21 +34,10 @@ impl Feeds {
         *position += count;
         feed.relayed += count as u32;
         feed.drawn += count as u32;
-        // The feed's turn ends with its run, and it is queued at the level that it has reached.
-        if count > 0 {
-            let mut queues = self.ready.iter_mut();
-            let place = queues.find_map(|it| Some((it.iter().position(|it| it.1 == peer)?, it)));
-            if let Some((at, queue)) = place {
-                queue.remove(at);
-                self.sent_in_burst = 0;
-                self.enqueue(peer);
-            }
-        }
         count as u32
     }
 
-    /// A feed's next piece: what was lost, then what was asked for, then its log. If there is none
-    /// the feed goes idle.
+    /// A feed's next piece: what was lost, then what was asked for, then its log.
     fn take(&mut self, peer: PeerId, held: &Verified) -> Option<Pick> {
         let feed = self.feeds.get_mut(&peer).expect("a ready feed exists");
         let pick = |id, hop, purpose| Some(Pick { peer, id, hop, purpose });
@@ -170,7 +78,6 @@ impl Feeds {
         if !feed.wanted_proofs.is_empty() || !feed.wanted_chunks.is_empty() {
             push_once(&mut self.starved, peer);
         }
-        feed.is_scheduled = false;
         None
     }
 }

@@ -1,10 +1,8 @@
 use super::order::FREE_PIECES;
-use super::picking::MAX_SLEEP;
 use super::quotas::QUOTA_PERIOD;
 use super::*;
 use crate::fixture::*;
 use crate::transfers::verified::Verified;
-use crate::tunable::millis;
 use crate::wire::PieceId::{Chunk, Proof};
 
 const A: PeerId = PeerId(2);
@@ -16,6 +14,8 @@ struct Rig {
     block: Sample,
     held: Verified,
     feeds: Feeds,
+    /// The feeds that have woken, in the order of their turns.
+    turns: Vec<PeerId>,
 }
 
 impl Rig {
@@ -25,11 +25,7 @@ impl Rig {
         held.complete(block.encoded.clone());
         let mut feeds = Feeds::new(Tuning::default());
         feeds.go_live(1000.0);
-        Self { world: World::linked(6), block, held, feeds }
-    }
-
-    fn deadline(&self) -> Time {
-        self.feeds.deadlines()[0]
+        Self { world: World::linked(6), block, held, feeds, turns: Vec::new() }
     }
 
     fn empty() -> Self {
@@ -45,12 +41,21 @@ impl Rig {
         self.feeds.want(self.world.now(), peer, self.block.layout(), &proofs, &chunks)
     }
 
+    /// Serves the feeds of one rank by their levels, a piece at a time.
     fn next(&mut self, rank: Rank) -> Option<Pick> {
-        _ = self.feeds.ready_ranks(self.world.now());
-        let pick =
-            self.feeds.next(self.world.now(), rank, &self.held, &self.world.peers.links, |_| false);
-        self.feeds.check_invariants(&self.held, &self.world.peers.links);
-        pick
+        self.turns.extend(std::iter::from_fn(|| self.feeds.take_woken()));
+        loop {
+            let standings = self.turns.iter().enumerate();
+            let standings =
+                standings.filter_map(|(at, &it)| Some((self.feeds.standing_of(it)?, at)));
+            let (_, at) = standings.filter(|&((it, _), _)| it == rank).min()?;
+            let pick = self.feeds.next(self.turns.remove(at), &self.held);
+            self.feeds.check_invariants(&self.held, &self.world.peers.links);
+            if let Some(pick) = pick {
+                self.turns.push(pick.peer);
+                return Some(pick);
+            }
+        }
     }
 
     fn picks(&mut self, rank: Rank) -> Vec<Pick> {
@@ -66,15 +71,15 @@ impl Rig {
 fn a_standing_feed_gets_each_piece_of_its_log_once_however_late_it_opens() {
     let mut rig = Rig::new();
     rig.add_to_lane(0..2);
-    assert!(!rig.feeds.has_seeds() && rig.deadline() == Time::NEVER);
+    assert!(!rig.feeds.has_seeds() && rig.feeds.is_idle());
     assert!(rig.feeds.open_relay(A, 0) && rig.feeds.open_copy(B));
     assert!(!rig.feeds.open_copy(A));
-    assert_eq!(rig.deadline(), Time::ZERO);
+    assert!(rig.feeds.has_news());
     assert_eq!(
         [rig.ids(Rank::Mate), rig.ids(Rank::Subscriber)],
         [vec![], vec![Chunk(0), Chunk(1)]]
     );
-    assert_eq!(rig.deadline(), Time::NEVER);
+    assert!(rig.feeds.is_idle());
 
     rig.add_to_lane(1..3);
     rig.feeds.add_seed(Proof(9));
@@ -110,17 +115,12 @@ fn with_two_lanes_copies_take_turns_with_relays() {
 }
 
 #[test]
-fn feeds_take_turns_in_bursts_which_are_shorter_where_uplink_is_scarce() {
-    let longest = Tuning::default().max_burst as usize;
+fn bursts_are_shorter_where_uplink_is_scarce() {
+    let longest = Tuning::default().max_burst as u32;
     for (scarcity, burst) in [(0.01, longest), (0.5, longest.min(4)), (1.0, 1)] {
         let mut rig = Rig::new();
         rig.feeds.set_scarcity(scarcity);
-        rig.add_to_lane(0..2 * burst as u16);
-        for peer in [A, B] {
-            rig.feeds.open_relay(peer, 0);
-        }
-        let order = pick!(rig.picks(Rank::Subscriber), pick => pick.peer);
-        assert_eq!(order, [A, B, A, B].map(|peer| vec![peer; burst]).concat());
+        assert_eq!(rig.feeds.burst, burst);
     }
 }
 
@@ -161,7 +161,7 @@ fn an_asker_gets_what_it_wants_as_that_comes_to_be_held_and_again_if_it_is_lost(
         rig.feeds.on_new_pieces();
         assert_eq!(rig.ids(Rank::Asker), [id]);
         rig.feeds.on_new_pieces();
-        assert!(!rig.feeds.is_asking(A) && rig.deadline() == Time::NEVER);
+        assert!(!rig.feeds.is_asking(A) && rig.feeds.is_idle());
         rig.feeds.on_lost(A, id, Hop::Relay);
         assert_eq!(rig.ids(Rank::Asker), [id]);
     }
@@ -220,8 +220,6 @@ fn a_feed_falls_behind_with_each_portion_that_it_draws_and_in_the_end_gets_only_
         (0..300).for_each(|_| rig.feeds.on_lost(A, Chunk(0), hop));
         let later = if hop == Hop::Copy { Rank::Asker } else { Rank::Subscriber };
         assert_eq!([Rank::Mate, later].map(|rank| rig.picks(rank).len()), [mate, unspared - mate]);
-        assert_eq!(rig.feeds.deadlines(), [Time::NEVER, Time::ZERO]);
-        assert!(!rig.feeds.has_pieces_for(A), "no other block waits for it");
         assert!(rig.picks(Rank::Spare).len() >= 300 - unspared);
     }
 }
@@ -281,26 +279,6 @@ fn an_old_block_is_sent_only_by_name_and_to_all_askers_alike() {
 }
 
 #[test]
-fn a_feed_sleeps_while_its_grant_is_used_up_or_its_link_is_silent_and_holds_up_nobody() {
-    let mut rig = Rig::new();
-    rig.world.silence(B);
-    rig.world.grant(A, 20);
-    rig.world.carry(A, rig.block.piece(Chunk(0), Hop::Relay));
-    let ready_at = rig.world.peers.links.get(A).unwrap().ready_at().unwrap();
-    for peer in [B, A, PeerId(4)] {
-        rig.want(peer, set(0..0), set(0..1));
-    }
-    assert_eq!(pick!(rig.picks(Rank::Asker), pick => pick.peer), [PeerId(4)]);
-    let looks_again_at = rig.world.now() + MAX_SLEEP + millis(Tuning::default().batching_ms);
-    assert_eq!(rig.deadline(), ready_at + millis(Tuning::default().batching_ms));
-    rig.world.cx.now = rig.deadline();
-    assert_eq!(pick!(rig.picks(Rank::Asker), pick => pick.peer), [A]);
-    assert_eq!(rig.deadline(), looks_again_at);
-    rig.feeds.on_link_down(B);
-    assert_eq!(rig.deadline(), Time::NEVER);
-}
-
-#[test]
 fn a_feed_goes_with_its_link_and_all_logs_go_with_their_pieces() {
     let mut rig = Rig::new();
     rig.add_to_lane(0..1);
@@ -328,14 +306,13 @@ fn requests_wait_out_a_ration_and_preferred_chunks_go_first() {
 
 #[test]
 fn in_a_crowd_the_favour_for_unsent_chunks_is_not_spent_on_proofs() {
-    let mut rig = Rig { world: World::linked(50), ..Rig::new() };
+    let mut rig = Rig::new();
     rig.feeds.retire();
-    for leech in (10..50).map(PeerId) {
-        rig.want(leech, set(0..2), set(0..64));
-    }
+    rig.want(B, set(0..2), set(0..64));
     rig.want(A, IndexSet::EMPTY, set(0..32));
-    let picks = [(); 3].map(|()| rig.next(Rank::Spare).map(|pick| (pick.peer, pick.id)));
-    assert_eq!(picks, [0, 1, 2].map(|index| Some((A, Chunk(index)))));
+    let favoured =
+        [false, true].map(|is_crowd| [A, B].map(rig.feeds.wants_unsent(&rig.held, is_crowd)));
+    assert_eq!(favoured, [[true, true], [true, false]]);
 }
 
 #[test]

@@ -191,7 +191,13 @@ impl Deficit {
         let deficit = layout.k().saturating_sub(held.count());
         let takes =
             layout.block_bytes() as f64 / view.overlay.contacts().cost().likely_pace().max(1.0);
-        let quiet = millis(self.tuning.quiet_ms).max((seconds(takes) + self.lag) / QUIET_PART)
+        let most = if self.are_most_done(view) {
+            millis(self.tuning.ending_quiet_ms)
+        } else {
+            Duration::MAX
+        };
+        let quiet = millis(self.tuning.quiet_ms)
+            .max(((seconds(takes) + self.lag) / QUIET_PART).min(most))
             + view.capacity.downlink_delay();
         let is_long = seconds(takes) + self.lag >= millis(self.tuning.rate_span_ms)
             && self
@@ -220,7 +226,9 @@ impl Deficit {
             let all = monitor.epoch().lanes().chunks(lane, layout).len();
             let room = all.saturating_sub(owed.max(account.received));
             let count = unasked.max(hedge).min(room);
-            if count > 0 && (!is_long || expected[lane] >= left) {
+            // A provider that has rounded its share down never sends the last chunks that it seems to owe.
+            let is_done = left <= SPARE_CHUNKS.max(owed / DONE_PART);
+            if count > 0 && (!is_long || is_done || expected[lane] >= left) {
                 debug!(block = ?monitor.block, lane, ?peer, count, "a deficit is asked for");
                 cx.count(Incident::AskedForMore);
                 cx.send(peer, Message::Extra(monitor.block, count as i16));
@@ -251,9 +259,12 @@ impl Deficit {
         let left = |lane| self.owed(lane, view.share(lane)).1;
         let lanes = (0..self.lanes.len()).filter(|&it| !self.lanes[it].is_written_off);
         let provided = lanes.filter_map(|lane| Some((left(lane), lane, monitor.provider(lane)?)));
+        // Each provider may have rounded its share down, and a long block can afford not to wait for that.
+        let spare =
+            SPARE_CHUNKS + (SPARE_CHUNKS * self.lanes.len() as u32).min(held.layout().k() / 100);
         let coming: u32 = provided.clone().map(|(left, ..)| left).sum();
         if let Some((left, lane, peer)) = provided.max()
-            && let count = coming.saturating_sub(deficit + SPARE_CHUNKS).min(left)
+            && let count = coming.saturating_sub(deficit + spare).min(left)
             && count > 2 * SPARE_CHUNKS
         {
             cx.send(peer, Message::Extra(monitor.block, -(count as i16)));
@@ -292,8 +303,10 @@ impl Deficit {
         let half_at = *self.half_at.get_or_insert(now);
         let span = now - self.flowing_since.unwrap_or(now);
         let gained: u32 = self.lanes.iter().map(|it| it.received - it.earlier).sum();
-        let ahead = f64::from(deficit) / f64::from(gained.max(1)) + quiet.div_duration_f64(span);
-        let is_ending = self.lag.is_zero() && self.are_most_done(view);
+        let is_ending = (is_long || self.lag.is_zero()) && self.are_most_done(view);
+        // The last lanes must not set the pace by which they are judged.
+        let rest = if is_ending { 0.0 } else { f64::from(deficit) / f64::from(gained.max(1)) };
+        let ahead = rest + quiet.div_duration_f64(span);
         let lanes = (0..self.lanes.len()).map(|lane| {
             let (_, left) = self.owed(lane, view.share(lane));
             let account = &mut self.lanes[lane];
@@ -315,7 +328,7 @@ impl Deficit {
     }
 
     /// True if most lanes have brought nearly all that they owe. The downlink then has room, and they have chunks to spare.
-    fn are_most_done(&self, view: &View) -> bool {
+    pub fn are_most_done(&self, view: &View) -> bool {
         let owed = (0..self.lanes.len()).map(|lane| self.owed(lane, view.share(lane)));
         2 * owed.filter(|&(owed, left)| left <= owed / DONE_PART).count() > self.lanes.len()
     }

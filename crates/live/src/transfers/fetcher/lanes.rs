@@ -5,8 +5,10 @@
 //! trouble is upstream and moving would not help. One that says it is further on is asked for the lane,
 //! beside the source. The lane moves, for this block, only when that *challenger* has outrun the source.
 //! So a claim can make this node try a member, and cannot make it leave one. Nor can it make the node
-//! wait: once anybody has failed the lane, challengers are tried side by side.
+//! wait: once anybody has failed the lane, challengers are tried side by side. If the source stops altogether, the
+//! next member is tried without being asked what it holds.
 
+mod earnings;
 mod race;
 mod substitute;
 
@@ -15,6 +17,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::earnings::Earnings;
 use super::deficit::Deficit;
 use crate::capacity::Capacity;
 use crate::cx::Cx;
@@ -36,6 +39,8 @@ tunable! {
     scarce_grace_ms = 150.0;
     /// A lane lags if it has brought less than this share of what the others have.
     lagging = 0.6;
+    /// A source has stopped if it has sent no packet at all while the other lanes' pace would have brought so many chunks.
+    missed_chunks = 8.0;
     /// A source that brought less than this share was not merely slow.
     withholding = 0.25;
     /// However slow the others are, a healthy lane flows at this share of the network's pace. Otherwise
@@ -115,8 +120,7 @@ pub(super) struct LaneMonitor {
     lanes: Vec<Lane>,
     history: VecDeque<Progress>,
     racing: Racing,
-    /// True once what came unasked has proved too little. The lanes then owe all their chunks, and not only k.
-    pub is_short: bool,
+    earnings: Earnings,
 }
 
 /// The troubled lanes that may have challengers.
@@ -148,6 +152,8 @@ struct Lane {
     source: Option<PeerId>,
     /// Whether any source has sent anything.
     is_delivering: bool,
+    /// Whether its source has been seen to stop, and has relayed nothing since.
+    has_stopped: bool,
     has_moved: bool,
     /// The member that sends it unasked while its source sends nothing: the provider that was left as the block began.
     stand_in: Option<PeerId>,
@@ -189,6 +195,8 @@ struct Challenger {
 enum Showing {
     /// It was slow or needless, or has stopped answering.
     Blameless,
+    /// It stopped in the middle of the block, and still answered. An honest member may have been busy.
+    Stopped,
     /// It brought next to nothing, which may have been the fault of the lane's entries.
     Poor,
     /// It answered, and sent nothing that it claimed or that another had. It is not asked again.
@@ -225,7 +233,7 @@ impl LaneMonitor {
             lanes: (0..contacts.lane_count()).map(lane).collect(),
             history: VecDeque::new(),
             racing: Racing::All,
-            is_short: false,
+            earnings: Earnings::of(contacts),
         }
     }
 
@@ -286,6 +294,7 @@ impl LaneMonitor {
 
     /// A new chunk of a lane has come.
     pub fn on_chunk(&mut self, peer: PeerId, lane: usize) {
+        self.earnings.on_chunk(peer);
         let lane = &mut self.lanes[lane];
         lane.count += 1;
         for challenger in &mut lane.challengers {
@@ -311,7 +320,7 @@ impl LaneMonitor {
     pub fn on_relayed(&mut self, cx: &mut Cx, peer: PeerId, lane: usize) {
         let lane = &mut self.lanes[lane];
         if lane.source == Some(peer) {
-            lane.is_delivering = true;
+            (lane.is_delivering, lane.has_stopped) = (true, false);
         } else if let Some(challenger) = lane.challengers.iter_mut().find(|c| c.peer == peer) {
             challenger.lead.get_or_insert(0);
         } else if let Some((_, showing)) = lane.left.iter_mut().rfind(|(old, _)| *old == peer) {
@@ -347,6 +356,9 @@ impl LaneMonitor {
                 Some(_) => {}
                 None => self.lanes[at].claims.clear(),
             }
+            if self.lanes[at].has_stopped {
+                self.try_next(cx, at, held, view);
+            }
         }
     }
 
@@ -361,7 +373,7 @@ impl LaneMonitor {
         // Checked chunks cannot be faked, so even one lane that flows shows that the block does.
         let shown = scaled[scaled.len() * 2 / 3].max(scaled[scaled.len() - 1] / 2.0);
         let rate = self.tuning.least_pace * view.pace / held.layout().chunk_bytes() as f64;
-        let most = if self.is_short { held.layout().n() } else { held.layout().k() };
+        let most = held.layout().k();
         let paced = self.history.back().map_or(-rate * self.grace.as_secs_f64(), |last| {
             (last.paced + rate * (now - last.at).as_secs_f64()).min(most.into())
         });
@@ -394,7 +406,24 @@ impl LaneMonitor {
         max_by(since(recent), since(moved), |a, b| shortfall(a).total_cmp(&shortfall(b)))
     }
 
-    fn diagnose(&self, cx: &mut Cx, at: usize, held: &Verified, view: &View) -> Option<Trouble> {
+    /// Whether a source that was delivering has sent no packet at all since `heard_at`, while the other lanes have gone on.
+    /// It has done well until then, so an average would show its death only much later. On a full downlink
+    /// a second source would gain nothing, and honest ones pause while they serve other blocks.
+    fn has_stopped(&self, now: Time, at: usize, heard_at: Time, view: &View) -> bool {
+        let gained =
+            self.progress_at(now.before(self.grace)).shown - self.progress_at(heard_at).shown;
+        !view.is_downlink_full
+            && self.lanes[at].is_delivering
+            && gained * view.share(at) > self.tuning.missed_chunks
+    }
+
+    fn diagnose(
+        &mut self,
+        cx: &mut Cx,
+        at: usize,
+        held: &Verified,
+        view: &View,
+    ) -> Option<Trouble> {
         let now = cx.now;
         let lane = &self.lanes[at];
         let Some((source, link)) =
@@ -415,6 +444,11 @@ impl LaneMonitor {
         let gain = if view.overlay.contacts().has_many_lanes() { MANY_LANES_NOISE } else { 1.0 };
         let is_lagging =
             brought + gain * self.noise < self.tuning.lagging * owed && !is_nearly_done;
+        if !is_nearly_done && self.has_stopped(now, at, link.heard_at(), view) {
+            cx.raise(Signal::Probe(source));
+            self.lanes[at].has_stopped = true;
+            return Some(Trouble::NoSource);
+        }
         if (is_unheard && now - self.started_at >= millis(self.tuning.probe_after_ms))
             || (is_lagging && now - link.heard_at() > self.grace)
         {
@@ -433,6 +467,7 @@ impl LaneMonitor {
         let healthy = self.progress_at(cx.now.before(self.grace)).healthy();
         let is_seeded =
             view.overlay.contacts().my_lane().is_some_and(|at| self.lanes[at].count > 0);
+        self.earnings.settle(cx, self.proposer, view);
         for (at, lane) in self.lanes.iter().enumerate() {
             let owed = (healthy - lane.moved.progress.healthy()) * view.share(at);
             let brought = f64::from(lane.count - lane.moved.count);
@@ -449,6 +484,8 @@ impl LaneMonitor {
                 let was_replaced = source.is_some_and(|source| source != peer);
                 if showing == Showing::Silent || (showing == Showing::Poor && was_replaced) {
                     cx.raise(Signal::Service(peer, Service::Withheld));
+                } else if showing == Showing::Stopped && was_replaced {
+                    cx.raise(Signal::Service(peer, Service::Late));
                 }
             }
         }

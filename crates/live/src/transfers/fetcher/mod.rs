@@ -199,11 +199,6 @@ impl Fetcher {
         });
     }
 
-    /// The lanes have run dry short of the goal, so one that stays dry lags.
-    pub fn on_short(&mut self) {
-        self.lanes.iter_mut().for_each(|lanes| lanes.is_short = true);
-    }
-
     pub fn has_quota(&self) -> bool {
         self.quota.is_some()
     }
@@ -230,7 +225,8 @@ impl Fetcher {
         let Some((deficit, lanes)) = self.quota.as_mut().zip(self.lanes.as_mut()) else { return };
         let view = view_for(lanes, env);
         deficit.set_lag(lag);
-        match is_queued {
+        // Lanes that are done show that the queue has reached this block.
+        match is_queued && !deficit.are_most_done(&view) {
             true => deficit.on_queued(cx.now),
             false => deficit.tick(cx, lanes, held, &view),
         }

@@ -9,11 +9,8 @@ use rustc_hash::FxHashMap;
 use swell_codec::Root;
 
 use super::Entry;
-use crate::BlockId;
 use crate::signal::Alias;
 use crate::transfers::transfer::Transfer;
-
-pub(in crate::transfers) type Found<'a> = Option<((u64, usize), &'a mut Transfer)>;
 
 #[derive(Default)]
 pub(super) struct Table {
@@ -87,24 +84,16 @@ impl Table {
         &self.index.changed
     }
 
-    /// Shows `visit` each changed transfer that is still there, with its serial number and its position.
-    pub fn take_changed(&mut self, mut visit: impl FnMut(Alias, Found)) {
+    /// Shows `visit` each changed transfer, if it is still there.
+    pub fn take_changed(&mut self, mut visit: impl FnMut(Alias, Option<&mut Transfer>)) {
         while let Some(alias) = self.index.changed.pop() {
             let found = self.position(alias).map(|position| {
                 let entry = &mut self.entries[position];
                 entry.is_changed = false;
-                ((self.index.serials[position], position), &mut *entry.transfer)
+                &mut *entry.transfer
             });
             visit(alias, found);
         }
-    }
-
-    /// The transfer at this position, and the others.
-    pub fn split_at(&mut self, position: usize) -> (&mut Transfer, Others<'_>) {
-        self.touch(position);
-        let (earlier, rest) = self.entries.split_at_mut(position);
-        let (entry, later) = rest.split_first_mut().expect("there is a block at that position");
-        (&mut entry.transfer, Others { earlier, later, index: &self.index })
     }
 
     /// Adds an entry whose alias is not in the table.
@@ -139,27 +128,5 @@ impl Table {
         for (position, entry) in self.entries.iter().enumerate() {
             assert_eq!(self.position(entry.transfer.alias()), Some(position));
         }
-    }
-}
-
-/// All the transfers but one.
-pub(in crate::transfers) struct Others<'a> {
-    earlier: &'a [Entry],
-    later: &'a [Entry],
-    index: &'a Index,
-}
-
-impl Others<'_> {
-    fn at(&self, position: usize) -> Option<&Transfer> {
-        let later = || self.later.get(position.checked_sub(self.earlier.len() + 1)?);
-        Some(&self.earlier.get(position).or_else(later)?.transfer)
-    }
-
-    pub fn by_alias(&self, alias: Alias) -> Option<&Transfer> {
-        self.at(self.index.position(*self.index.by_alias.get(&alias)?))
-    }
-
-    pub fn get(&self, id: BlockId) -> Option<&Transfer> {
-        self.index.of_root(id.root).filter_map(|at| self.at(at)).find(|it| it.id() == id)
     }
 }

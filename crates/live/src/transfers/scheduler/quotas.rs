@@ -47,7 +47,10 @@ impl Transfers {
                 Quota::when_local(&conditions, self.tuning.quota)
             } else if is_exception {
                 Quota::default()
-            } else if env.peers.members.scale() >= CROWDED_SCALE && !conditions.has_withholders {
+            } else if (env.peers.members.scale() >= CROWDED_SCALE
+                || env.peers.capacity.is_cpu_short())
+                && !conditions.has_withholders
+            {
                 self.load.quota(&conditions, QuotaTuning { fill: 0.0, ..self.tuning.quota })
             } else {
                 self.load.quota(&conditions, self.tuning.quota)

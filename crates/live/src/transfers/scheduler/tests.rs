@@ -1,11 +1,13 @@
 use std::time::Duration;
 
+use super::picking::MAX_SLEEP;
 use super::*;
+use crate::egress::Pace;
 use crate::fixture::*;
 use crate::signal::Goal;
 use crate::transfers::tests::{OLD, Rig};
 use crate::wire::Hop;
-use crate::{Header, PeerId};
+use crate::{Header, PeerId, Slot};
 
 /// The bytes a second at which the slowest downlinks are taken to bring a block.
 fn pace(rig: &Rig) -> f64 {
@@ -23,7 +25,7 @@ fn spare_share(rig: &mut Rig) -> f64 {
 }
 
 fn place(rig: &Rig, header: Header) -> Time {
-    rig.get(header).unwrap().ticket().unwrap().position.place
+    rig.get(header).unwrap().ticket().unwrap().due_at
 }
 
 fn follows_lanes(rig: &Rig, header: Header) -> bool {
@@ -33,7 +35,7 @@ fn follows_lanes(rig: &Rig, header: Header) -> bool {
 /// The slots whose pieces go out, if each of these blocks is asked for one chunk by its own peer.
 fn order(rig: &mut Rig, blocks: &[Sample]) -> Vec<Slot> {
     for (block, peer) in blocks.iter().zip(2..) {
-        rig.want(PeerId(peer), block.header, set(0..64).difference(&rig.own_lane(block)));
+        rig.want(PeerId(peer), block.header, set(0..24).difference(&rig.own_lane(block)));
     }
     let peers = Vec::from_iter(std::iter::from_fn(|| rig.next()).map(|next| next.peer));
     let mut slots = pick!(peers, peer => blocks[peer.index() - 2].header.slot);
@@ -88,7 +90,7 @@ fn a_block_passes_only_one_that_alone_would_make_it_late() {
 #[test]
 fn a_proposer_that_publishes_more_than_links_carry_queues_behind_itself() {
     let mut rig = Rig::new();
-    let bytes = (pace(&rig) / 2.0) as u64;
+    let bytes = (1.2 * pace(&rig)) as u64;
     rig.world.begin_slot(MY_SLOT + 100);
     let flood = [MY_SLOT + 98, MY_SLOT + 99].map(|slot| header_by(PROPOSER, slot, bytes, 0));
     flood.iter().for_each(|&header| _ = rig.announce(header));
@@ -134,6 +136,58 @@ fn a_later_blocks_subscriber_goes_before_an_earlier_blocks_asker() {
     assert_eq!(rig.next().unwrap().peer, PeerId(3));
 }
 
+/// When the node wakes, if the uplink has room for live pieces after 2 ms, and for others after 9.
+fn wakes_at(rig: &mut Rig) -> Time {
+    let room_at = |_, pace| START + ms(if pace == Pace::Scavenger { 9 } else { 2 });
+    rig.world.call(|cx, env| rig.transfers.next(cx, |_| true, |_, _| false, env));
+    rig.transfers.deadline(|_| Time::ZERO, room_at)
+}
+
+#[test]
+fn peers_take_turns_in_bursts() {
+    let mut rig = Rig::new();
+    let block = rig.complete(SLOT);
+    let burst = rig.get(block.header).unwrap().feeds().burst;
+    for peer in [2, 3].map(PeerId) {
+        rig.want(peer, block.header, set(0..2 * burst));
+    }
+    let served = pick!(rig.drain(Pace::Live), (peer, _) => peer.0);
+    assert_eq!(served, [2, 3, 2, 3].map(|peer| vec![peer; burst as usize]).concat());
+}
+
+#[test]
+fn a_peer_sleeps_while_its_grant_is_used_up_or_its_link_is_silent_and_holds_up_nobody() {
+    let ([slow, silent, other], mut rig) = ([2, 3, 4].map(PeerId), Rig::new());
+    let block = rig.complete(SLOT);
+    rig.world.silence(silent);
+    rig.world.grant(slow, 20);
+    rig.world.carry(slow, block.piece(crate::wire::PieceId::Chunk(0), Hop::Relay));
+    let ready_at = rig.world.peers.links.get(slow).unwrap().ready_at().unwrap();
+    for peer in [silent, slow, other] {
+        rig.want(peer, block.header, set(0..1));
+    }
+    assert_eq!(pick!(rig.drain(Pace::Live), (peer, _) => *peer), [other]);
+    let batching = millis(Tuning::default().batching_ms);
+    let looks_again_at = rig.world.now() + MAX_SLEEP + batching;
+    assert_eq!(wakes_at(&mut rig), ready_at + batching);
+    rig.world.cx.now = ready_at + batching;
+    assert_eq!(pick!(rig.drain(Pace::Live), (peer, _) => *peer), [slow]);
+    assert_eq!(wakes_at(&mut rig), looks_again_at);
+    rig.call(|transfers, cx, _| transfers.on_link_down(cx, silent));
+    assert_eq!(wakes_at(&mut rig), Time::NEVER);
+}
+
+#[test]
+fn an_askers_hop_goes_before_a_subscribers_that_is_much_younger() {
+    let mut rig = Rig::new();
+    let earlier = rig.complete(SLOT - 1);
+    rig.world.wait(millis(Tuning::default().hop_ms) + NANO);
+    let later = rig.complete(SLOT);
+    rig.want(PeerId(3), later.header, rig.own_lane(&later));
+    rig.want(PeerId(2), earlier.header, set(0..64));
+    assert_eq!(rig.next().unwrap().peer, PeerId(2));
+}
+
 #[test]
 fn the_node_wakes_when_the_first_transfer_with_work_may_send() {
     let mut rig = Rig::new();
@@ -141,11 +195,10 @@ fn the_node_wakes_when_the_first_transfer_with_work_may_send() {
     rig.fetch(old.header, Goal::Block);
     rig.verdict(&old);
     let live = rig.complete(SLOT);
-    let open_at = |_, pace| START + ms(if pace == Pace::Scavenger { 9 } else { 2 });
-    assert_eq!(rig.transfers.deadline(open_at), Time::NEVER);
+    assert_eq!(wakes_at(&mut rig), Time::NEVER);
     for (block, after) in [(old, ms(9)), (live, ms(2))] {
         rig.want(rig.stranger, block.header, set(0..2));
-        assert_eq!(rig.transfers.deadline(open_at), START + after);
+        assert_eq!(wakes_at(&mut rig), START + after);
     }
 }
 
@@ -172,15 +225,14 @@ fn a_block_that_waits_for_a_peers_grant_is_not_overtaken_by_a_later_one() {
         let block = rig.complete(slot);
         rig.want(rig.stranger, block.header, set(0..2));
     }
-    let [first, second] = [1, 2];
-    let mut next = |skipped| {
-        let is_allowed = |alias, _| alias != skipped;
-        let next = rig.world.call(|cx, env| rig.transfers.next(cx, is_allowed, env));
-        rig.world.wait(ms(50));
-        next.map(|next| next.piece.alias)
-    };
-    assert_eq!(next(first), None);
-    assert_eq!([0; 4].map(next), [first, first, second, second].map(Some));
+    rig.world.grant(rig.stranger, 20);
+    rig.world.carry(
+        rig.stranger,
+        Sample::new(SLOT, 32).piece(crate::wire::PieceId::Chunk(0), Hop::Relay),
+    );
+    assert!(rig.next().is_none());
+    rig.world.wait(ms(200));
+    assert_eq!([(); 4].map(|()| rig.next().unwrap().piece.alias), [1, 1, 2, 2]);
 }
 
 #[test]
@@ -252,23 +304,21 @@ fn old_blocks_get_what_live_ones_are_seen_to_leave() {
 }
 
 #[test]
-fn a_reserved_block_goes_first_and_keeps_later_ones_off_the_link_until_they_are_overdue() {
-    let served = |reserved: Option<usize>, asked: &[usize], waited| {
+fn a_peer_is_sent_nothing_that_is_due_after_its_horizon() {
+    let served = |reserved: Option<usize>, asked: &[usize]| {
         let mut rig = Rig::new();
         let blocks = [SLOT - 1, SLOT].map(|slot| {
             rig.world.wait(NANO);
             rig.complete(slot)
         });
-        rig.world.wait(waited);
         rig.transfers.on_reserve(rig.stranger, reserved.map(|at| blocks[at].id()));
         asked.iter().for_each(|&at| _ = rig.want(rig.stranger, blocks[at].header, set(0..1)));
         rig.next().map(|next| usize::from(next.piece.alias) - 1)
     };
-    assert_eq!(served(None, &[1], NANO), Some(1));
-    assert_eq!(served(Some(0), &[1], NANO), None);
-    assert_eq!(served(Some(0), &[1], max_wait()), Some(1));
-    assert_eq!(served(Some(1), &[0, 1], NANO), Some(1));
-    assert_eq!(served(Some(1), &[0], NANO), Some(0));
+    assert_eq!(served(None, &[1]), Some(1));
+    assert_eq!(served(Some(0), &[1]), None);
+    assert_eq!(served(Some(1), &[0, 1]), Some(0));
+    assert_eq!(served(Some(1), &[1]), Some(1));
 }
 
 #[test]

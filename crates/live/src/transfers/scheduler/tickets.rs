@@ -1,122 +1,123 @@
-//! Gives each live block its [`Ticket`]: its place in the queue, by its proposer's [share](crate::transfers::shares).
+//! Gives each live transfer its [`Ticket`]: its deadline, by its proposer's [share](crate::transfers::shares).
 
 use std::time::Duration;
 
-use super::{DEADLINE, Ticket, pace, proposers, time_at};
-use crate::transfers::downlink::LOADED_PATIENCE;
+use super::{DEADLINE, Ticket, pace, time_at};
 use crate::transfers::quota::{Quota, WIRE_COST};
-use crate::transfers::shares::Position;
+use crate::transfers::shares::Charge;
 use crate::transfers::transfer::Transfer;
 use crate::transfers::{Env, Transfers};
 use crate::tunable::millis;
 use crate::{BlockId, Time};
 
-/// From this load on, margins and messages fill the slowest links.
-const FULL_LOAD: f64 = 0.9;
+/// A block can use blobs of up to this many times its own length, since some items are left out.
+const MOST_USED: f64 = 1.5;
+/// A block that lacks no more than one part in so many is not passed.
+const LAST_PART: u32 = 8;
+/// A new debt keeps its proposer's earlier transfers from falling due for so many slots.
+const KEPT_SLOTS: u32 = 4;
 
 impl Transfers {
-    /// A slot has begun, and the blocks that came ahead of it join the queue. So they have gained nothing.
+    /// A slot has begun, and what came ahead of it joins the queue. So it has gained nothing.
     pub fn on_slot(&mut self, now: Time, env: &Env) {
-        let is_early = |it: &&Transfer| {
-            it.id().slot == env.peers.members.slot() && it.is_live() && it.label().is_block()
-        };
-        for id in Vec::from_iter(self.memory.iter().filter(is_early).map(Transfer::id)) {
+        let is_early = |it: &Transfer| it.id().slot == env.peers.members.slot() && it.is_live();
+        self.memory.change_where(is_early, |it| {
+            it.change_ticket(|ticket| ticket.due_at = ticket.due_at.max(now))
+        });
+        let blocks = self.memory.iter().filter(|it| is_early(it) && it.label().is_block());
+        for id in Vec::from_iter(blocks.map(Transfer::id)) {
             self.issue_ticket(now, id, env);
         }
         self.shares.on_slot(now, &env.peers.members);
     }
 
-    /// Lets no further block pass one in excess that has waited for half of the promised 12 s. That stops while the
-    /// links are full, and such blocks have half of the time at most, so a flood builds no queue in front of the others.
-    pub(in crate::transfers) fn promote_late(&mut self, now: Time, env: &Env) {
-        let load = self.load.mean(now, env.peers.members.slot_duration(), self.tuning.quota);
-        if now < self.promote_at || load >= FULL_LOAD || env.overlays.is_overloaded(now) {
-            return;
-        }
-        let is_late = |it: &&Transfer| {
-            it.ticket().is_some_and(|it| it.is_excess() && !it.is_oversized)
-                && it.age(now) > LOADED_PATIENCE
-                && (it.fetcher().is_some() || it.is_owed())
-        };
-        let oldest = self.memory.iter().find(is_late).map(Transfer::id);
-        if let Some(block) = oldest.and_then(|id| self.memory.get_mut(id))
-            && let Some(ticket) = block.ticket()
-        {
-            let position = Ticket::at(now.before(block.age(now))).position;
-            block.set_ticket(Ticket { position, ..ticket });
-            self.promote_at = now + 2 * time_at(block, pace(env));
-        }
-    }
-
-    /// Gives a slice its place among those of the slot's other proposers.
-    pub(in crate::transfers) fn enqueue_slice(&mut self, now: Time, id: BlockId, env: &Env) {
-        let members = &env.peers.members;
-        if let Some(slice) =
-            self.memory.get_mut(id).filter(|_| members.has_several_proposers(id.slot))
-        {
-            let bytes = WIRE_COST * slice.held().layout().block_bytes() as f64;
-            let position = self.shares.charge(now, (id, bytes), pace(env), members);
-            slice.set_ticket(Ticket { position, ..Ticket::at(now) });
-        }
+    /// Gives a slice or a blob of items its deadline.
+    pub(in crate::transfers) fn enqueue_blob(&mut self, now: Time, id: BlockId, env: &Env) {
+        let Some(blob) = self.memory.get_mut(id) else { return };
+        let bytes = WIRE_COST * blob.held().layout().block_bytes() as f64;
+        let rates = (pace(env), self.tuning.shares);
+        let Charge { due_at, debt, through_at } =
+            self.shares.on_blob(now, (id, bytes), rates, &env.peers.members);
+        self.postponed.count(now, bytes, !debt.is_zero(), &env.peers.members);
+        let is_backed = blob.label().is_slice();
+        blob.change_ticket(|it| {
+            *it = Ticket { due_at, through_at, debt, is_oversized: false, is_backed }
+        });
     }
 
     pub(super) fn issue_ticket(&mut self, now: Time, id: BlockId, env: &Env) {
         let Some(transfer) = self.memory.get(id) else { return };
-        let (takes, proposer) = (time_at(transfer, pace(env)), transfer.proposer());
-        let members = &env.peers.members;
-        let is_shared = members.has_several_proposers(id.slot);
-        // Where a slot has several proposers, each slice has been charged as it came.
-        let streamed = env.catalog.streamed_bytes(id) * u64::from(is_shared);
-        let bytes = transfer.held().layout().block_bytes().saturating_sub(streamed);
-        let position =
-            self.shares.on_block(now, (id, WIRE_COST * bytes as f64), pace(env), members);
-        let debt =
-            (position.place - (now + takes * (proposers(env) - 1))) * position.is_excess.into();
-        let last = self.last_queued.replace(transfer.alias()).filter(|&it| it != transfer.alias());
-        let after = last.or(transfer.ticket().and_then(|it| it.after));
+        let (takes, members) = (time_at(transfer, pace(env)), &env.peers.members);
+        let bytes = transfer.held().layout().block_bytes() as f64;
+        let rates = (pace(env), self.tuning.shares);
+        let Charge { due_at, debt, through_at } =
+            self.shares.on_block(now, (id, WIRE_COST * bytes), rates, members);
+        self.postponed.count(now, WIRE_COST * bytes, !debt.is_zero(), members);
+        if !debt.is_zero() {
+            // While a proposer runs up debts, its earlier long transfers do not fall due. They stay ahead of later ones.
+            let not_before = now + members.slot_duration() * KEPT_SLOTS;
+            let is_earlier = |it: &Transfer| {
+                it.id().proposer == id.proposer && it.ticket().is_some_and(Ticket::is_in_debt)
+            };
+            self.memory.change_where(is_earlier, |it| {
+                it.change_ticket(|it| it.debt = it.debt.max(debt.min(not_before - it.due_at)))
+            });
+        }
         let ticket = Ticket {
-            position,
-            through_at: now + takes,
-            debt: debt.min(self.shares.backlog(now)),
-            after,
+            due_at,
+            through_at: through_at.max(now + takes),
+            debt,
             is_oversized: takes > DEADLINE,
+            is_backed: true,
         };
 
+        // A block that alone would make this one late lets it pass. Two of one length that will be late anyway gain nothing by that.
         let patience = self.tuning.scheduler.patience(takes);
-        // Blocks of one length that will be late anyway gain nothing by passing each other.
         let could_be_on_time = !ticket.is_oversized && self.lag(env).is_zero();
+        let is_nearly_in = |it: &Transfer| {
+            it.fetcher().is_some_and(|f| f.deficit(it.held()) <= it.held().layout().k() / LAST_PART)
+        };
         let is_in_the_way = |it: &Transfer| {
-            it.ticket().is_some_and(|it| it.position <= position && it.through_at > now + patience)
+            it.ticket().is_some_and(|it| it.due_at <= due_at && it.through_at > now + patience)
+                && !is_nearly_in(it)
                 && (could_be_on_time || time_at(it, pace(env)) > 2 * takes)
         };
-        let is_its_own = |it: &Transfer| {
-            it.proposer() == proposer
-                && it.id().slot == id.slot
-                && !(is_shared && it.label().is_slice())
-        };
-        let behind = Position { place: position.place + Duration::from_nanos(1), ..position };
+        let turn = id.same_turn();
+        let is_its_own = |it: &Transfer| turn.contains(&it.id());
+        let (is_shared, mut usable_bytes) =
+            (members.has_several_proposers(id.slot), MOST_USED * bytes);
         self.memory.change_where(
             |it| is_its_own(it) || is_in_the_way(it),
-            |it| match it.ticket().filter(|_| !is_its_own(it)) {
-                Some(theirs) => it.set_ticket(Ticket { position: behind, ..theirs }),
-                None => it.set_ticket(ticket),
+            |it| {
+                if !is_its_own(it) {
+                    return it.change_ticket(|it| it.due_at = due_at + Duration::from_nanos(1));
+                }
+                let is_ahead = it.label().is_items();
+                if is_ahead {
+                    usable_bytes -= it.held().layout().block_bytes() as f64;
+                }
+                let is_backed = usable_bytes >= 0.0 || !is_ahead || it.label().is_slice();
+                // Where a slot has several proposers, each blob has its own place among theirs.
+                it.change_ticket(|own| {
+                    *own = Ticket { is_backed, ..if is_ahead && is_shared { *own } else { ticket } }
+                });
             },
         );
-        self.long.retain(|&it| self.memory.get(it).is_some_and(Transfer::is_live) && it != id);
+
         // Whatever still comes of an earlier block after its last chunk would hold this one up.
-        let quota = Quota::when_followed(env.peers.capacity.usual_loss(), self.tuning.quota);
-        let is_long = takes >= millis(self.tuning.scheduler.long_block_ms);
-        for &long in self.long.iter().filter(|_| is_long) {
-            if let Some(long) = self.memory.get_mut(long)
-                && long.ticket().is_some_and(|it| {
-                    it.position < position && now < it.through_at + takes.saturating_sub(DEADLINE)
-                })
-            {
-                long.limit_to_quota(quota, (self.tuning.quota, self.tuning.limit));
-            }
-        }
-        if is_long {
-            self.long.push(id);
+        let long = millis(self.tuning.scheduler.long_block_ms);
+        let is_followed = |it: &Transfer| {
+            let overlaps = |it: Ticket| {
+                it.due_at < due_at && now < it.through_at + takes.saturating_sub(DEADLINE)
+            };
+            it.label().is_block()
+                && it.ticket().is_some_and(overlaps)
+                && time_at(it, pace(env)) >= long
+        };
+        if takes >= long {
+            let quota = Quota::when_followed(env.peers.capacity.usual_loss(), self.tuning.quota);
+            let tunings = (self.tuning.quota, self.tuning.limit);
+            self.memory.change_where(is_followed, |it| it.limit_to_quota(quota, tunings));
         }
     }
 }

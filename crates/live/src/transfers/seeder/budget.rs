@@ -302,6 +302,7 @@ mod tests {
         CostModel {
             tuning: Default::default(),
             max_uplink: PACE,
+            doublings: 0,
             mean_uplink: PACE,
             pace: PACE,
             max_pace: PACE,

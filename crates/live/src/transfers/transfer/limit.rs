@@ -1,13 +1,13 @@
 //! Transfers of which less than everything comes unasked.
 //!
-//! By the time that its Stop arrives, a fast link has taken a round trip's worth too much. That is more than a whole
-//! blob, or than the parity that a recipe leaves. So these always have a *limit*: the proposer seeds a little more
+//! By the time that its Stop arrives, a fast link has taken a round trip's worth too much. That is more than the parity
+//! that a recipe leaves. So a block with such a recipe, and that recipe, have a *limit*: the proposer seeds a little more
 //! than most receivers need, and each provider relays its lane's share of that.
 //!
 //! A receiver for which that is too little says More, and its providers go on as for a plain block.
 //! If many say so, the proposer goes on too. So a node with an empty cache needs no mode of its own.
 //!
-//! A plain block's limit is its [`Quota`]. Its receivers ask for their deficits, and say More only to the proposer.
+//! The limit of every other transfer is its [`Quota`]. Its receivers ask for their deficits, and say More only to the proposer.
 
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ use crate::transfers::env::Env;
 use crate::transfers::quota::{self, LinkQuotas, Quota};
 use crate::tunable::{millis, tunable};
 use crate::wire::Message;
-use crate::{Content, Incident, IndexSet, PeerId, Time};
+use crate::{Incident, IndexSet, PeerId, Time};
 
 tunable! {
     /// A limit is this share more than is needed, since nodes disagree a little about the lanes' shares.
@@ -52,7 +52,6 @@ const RAISE_PART: u32 = 4;
 /// With fewer lanes, the providers do not have enough for a node that needs all k chunks.
 const MIN_LANES: usize = 3;
 
-const LOOSE_MARGIN: f64 = 0.55;
 /// Beyond this loss a margin costs too much of the proposer's cap.
 const MAX_LOSS: f64 = 0.08;
 
@@ -106,7 +105,7 @@ impl Transfer {
         let Some(live) = self.live.as_mut().filter(|_| is_open) else { return };
         live.link_quotas = None;
         let need = f64::from(need.min(self.held.layout().k()));
-        let spare = if self.label.is_items() { 0.0 } else { tuning.spare * need };
+        let spare = tuning.spare * need;
         let chunks = (need * (1.0 + tuning.margin) + spare.min(tuning.max_spare)).ceil();
         self.feeds.limit_relays((chunks * live.share).ceil() as u32);
         let chunks = chunks as u32;
@@ -209,16 +208,6 @@ impl Transfer {
         }
     }
 
-    /// Limits only relays, and those to what is needed when a third of the lanes fail. A very fast link
-    /// would take all n chunks before its Stop arrived, and undo what a recipe has saved.
-    pub fn limit_loosely(&mut self, tuning: Tuning) {
-        let layout = self.held.layout();
-        self.limit_to(layout.k(), Tuning { margin: LOOSE_MARGIN, ..tuning });
-        if let State::Publishing(seeder) = &mut self.state {
-            seeder.limit_to(layout.n());
-        }
-    }
-
     /// Says More, once, if what comes unasked is not going to be enough.
     pub(super) fn ask_if_short(&mut self, cx: &mut Cx, env: &Env) {
         let (Some(limit), Some(live), State::Fetching(fetcher)) =
@@ -242,18 +231,13 @@ impl Transfer {
         }
         debug!(block = ?self.label.id(), is_short, "more is asked for");
         cx.count(Incident::AskedForMore);
-        // The proposer of items has chosen whom it listens to.
-        let proposer = live.proposer.filter(|_| !self.label.is_items());
         let providers = env.overlays.of(&live.epoch);
         let providers = (0..live.epoch.lanes().count()).filter_map(|lane| providers.provider(lane));
-        for peer in providers.filter(|&peer| Some(peer) != live.proposer).chain(proposer) {
+        for peer in providers.filter(|&peer| Some(peer) != live.proposer).chain(live.proposer) {
             cx.send(peer, Message::More(self.label.id()));
         }
         if self.label.is_block() && live.epoch.lanes().count() < MIN_LANES {
             fetcher.leave_lanes(cx);
-        } else if matches!(self.label.content(), Some(Content::Recipe { parity: 0, .. })) {
-            // A recipe is never fetched by name, so only other providers can finish it.
-            fetcher.on_short();
         }
     }
 

@@ -9,7 +9,7 @@ use crate::label::Label;
 use crate::signal::Alias;
 use crate::transfers::fetcher::Fetcher;
 use crate::transfers::inflow::Inflow;
-use crate::transfers::scheduler::{Ticket, Tier};
+use crate::transfers::scheduler::Ticket;
 use crate::transfers::seeder::Seeder;
 use crate::transfers::verified::Verified;
 use crate::{BlockId, Epoch, PeerId, Time};
@@ -39,13 +39,18 @@ impl Transfer {
         self.live.is_some()
     }
 
-    pub fn tier(&self) -> Tier {
-        match &self.live {
-            _ if self.label.is_items() && !self.label.is_slice() => Tier::Items,
-            Some(live) if live.is_contested => Tier::Contested,
-            Some(_) => Tier::Live,
-            None => Tier::Old,
-        }
+    /// True if its proposer has signed another block for the slot.
+    pub fn is_contested(&self) -> bool {
+        self.live.as_ref().is_some_and(|live| live.is_contested)
+    }
+
+    /// True if it is live, and is neither contested nor a blob of items. Only such transfers show how late blocks are.
+    pub fn is_timed(&self) -> bool {
+        self.is_live() && !self.is_contested() && (self.label.is_slice() || !self.label.is_items())
+    }
+
+    pub fn started_at(&self) -> Time {
+        self.started_at
     }
 
     pub fn ticket(&self) -> Option<Ticket> {

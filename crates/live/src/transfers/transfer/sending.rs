@@ -9,8 +9,8 @@ use super::limit::PATIENCE;
 use super::{Live, State, Transfer};
 use crate::cx::Cx;
 use crate::transfers::env::Env;
-use crate::transfers::feeds::{Pick, Quotas};
-use crate::transfers::scheduler::{DEADLINE, Priority, Rank, pace, time_at};
+use crate::transfers::feeds::{Feeds, Pick, Quotas};
+use crate::transfers::scheduler::{DEADLINE, Rank, pace, time_at};
 use crate::wire::{Hop, Message, Piece, PieceId};
 use crate::{Dropped, IndexSet, PeerId, Purpose, Time};
 
@@ -80,11 +80,6 @@ impl Transfer {
         }
     }
 
-    pub fn on_window_open(&mut self, peer: PeerId) {
-        self.feeds.end_sleep(peer);
-        self.seeder_mut().into_iter().for_each(|seeder| seeder.unblock());
-    }
-
     pub fn on_want(
         &mut self,
         cx: &mut Cx,
@@ -128,18 +123,9 @@ impl Transfer {
         }
     }
 
-    /// True if a subscriber has yet to be sent some of its quota.
-    pub fn owes_quota(&self, peer: PeerId) -> bool {
-        self.feeds.owes_quota(peer)
-    }
-
-    pub fn has_been_stopped_by(&self, peer: PeerId) -> bool {
-        self.feeds.is_stopped(peer)
-    }
-
     /// True if it has nothing to send until something changes it.
     pub fn is_idle(&self) -> bool {
-        self.seed_at() == Time::NEVER && self.feeds.deadlines() == [Time::NEVER; 2]
+        self.seed_at() == Time::NEVER && self.feeds.is_idle()
     }
 
     pub fn quotas(&mut self) -> &mut Quotas {
@@ -253,46 +239,19 @@ impl Transfer {
         }
     }
 
-    fn seed_rank(&self) -> Rank {
+    pub fn seed_rank(&self) -> Rank {
         match &self.state {
             State::Publishing(seeder) if seeder.has_only_spares() => Rank::LateEntry,
-            // The queue of ordinary seeds is longer, and would leave no room for the blocks that go before these.
-            _ if self.ticket().is_some_and(|it| it.is_flood()) => Rank::LateEntry,
             _ => Rank::Entry,
         }
     }
 
-    fn seed_at(&self) -> Time {
+    /// When it may next have a seed to send.
+    pub fn seed_at(&self) -> Time {
         match &self.state {
             State::Publishing(seeder) => seeder.deadline(),
             _ => Time::NEVER,
         }
-    }
-
-    /// When it may next have a seed to send, a piece for a feed, and one for a spare feed.
-    pub fn deadlines(&self) -> [(Time, Priority); 3] {
-        let [feeds_at, spare_at] =
-            self.feeds.deadlines().map(|at| at.max(self.askers_wait_until()));
-        [(self.seed_at(), self.seed_rank()), (feeds_at, Rank::Mate), (spare_at, Rank::Spare)]
-            .map(|(at, rank)| (at, Priority::of(self.tier(), rank)))
-    }
-
-    /// When it may next have a piece for a rank that is not [ready](Self::ready_ranks) now.
-    pub fn wakes_at(&self, now: Time) -> Time {
-        let times = [self.seed_at(), self.askers_wait_until(), self.feeds.woken_at()];
-        times.into_iter().filter(|&at| at > now).min().unwrap_or(Time::NEVER)
-    }
-
-    /// The ranks for which it may have a piece now.
-    pub fn ready_ranks(&mut self, now: Time) -> impl Iterator<Item = Rank> + use<> {
-        let seeds = (self.seed_at() <= now).then(|| self.seed_rank());
-        let feeds = (self.askers_wait_until() <= now).then(|| self.feeds.ready_ranks(now));
-        seeds.into_iter().chain(feeds.into_iter().flatten())
-    }
-
-    /// The level of the feed of this rank that is served next.
-    pub fn first_level(&self, rank: Rank) -> u32 {
-        self.feeds.first_level(rank)
     }
 
     /// The peers that have asked for chunks that they have not been sent, in no order.
@@ -300,20 +259,12 @@ impl Transfer {
         self.feeds.askers()
     }
 
-    /// The peers for which an old block may have a piece now.
-    pub fn ready_askers(&self) -> impl Iterator<Item = PeerId> {
-        self.feeds.ready_spares()
+    pub fn feeds(&self) -> &Feeds {
+        &self.feeds
     }
 
-    /// Serves such a peer next, and says whether it is one.
-    pub fn put_first(&mut self, peer: PeerId) -> bool {
-        self.feeds.put_first(peer)
-    }
-
-    /// Whether it has pieces for a peer that others should wait for. Nothing waits for the feeds of this
-    /// node's own block, which may themselves be waiting for its allowance.
-    pub fn has_pieces_for(&self, peer: PeerId) -> bool {
-        self.is_live() && !self.is_own() && self.feeds.has_pieces_for(peer)
+    pub fn feeds_mut(&mut self) -> &mut Feeds {
+        &mut self.feeds
     }
 
     /// Whether it is this node's own, and no peer has been told of it.
@@ -348,30 +299,25 @@ impl Transfer {
         }
     }
 
-    /// Its next piece for a peer of this rank, on whose link it need not wait for another transfer.
-    /// The header follows at once if the peer lacks it.
-    pub fn next(
-        &mut self,
-        cx: &mut Cx,
-        rank: Rank,
-        must_wait: impl Fn(PeerId) -> bool,
-        env: &Env,
-    ) -> Option<(Pick, Piece)> {
-        let pick = match &mut self.state {
-            State::Publishing(seeder) if matches!(rank, Rank::Entry | Rank::LateEntry) => {
-                seeder.next(cx.now, env)?
-            }
-            _ => self.feeds.next(cx.now, rank, &self.held, &env.peers.links, must_wait)?,
-        };
-        let was_asked_for = self.feeds.was_asked_for(pick);
-        if was_asked_for {
-            self.on_asked_piece();
-        }
-        if let Some(ration) = self.ration.as_mut().filter(|_| was_asked_for) {
-            ration.charge(pick.peer);
-            self.hold_back(cx, pick.peer);
-        }
+    pub fn next_seed(&mut self, cx: &mut Cx, env: &Env) -> Option<(Pick, Piece)> {
+        let pick = self.seeder_mut()?.next(cx.now, env)?;
         self.record_seeds(cx, pick, 1);
+        self.send(cx, pick)
+    }
+
+    /// Its next piece for a peer whose feed is scheduled.
+    pub fn next_for(&mut self, cx: &mut Cx, peer: PeerId) -> Option<(Pick, Piece)> {
+        let pick = self.feeds.next(peer, &self.held)?;
+        if self.feeds.was_asked_for(pick) {
+            self.on_asked_piece();
+            self.ration.iter_mut().for_each(|ration| ration.charge(peer));
+            self.hold_back(cx, peer);
+        }
+        self.send(cx, pick)
+    }
+
+    /// A piece goes. The header follows at once if the peer lacks it.
+    fn send(&mut self, cx: &mut Cx, pick: Pick) -> Option<(Pick, Piece)> {
         self.used_at = cx.now;
         self.announce(cx, pick.peer);
         Some((pick, self.piece(pick.id, pick.hop)?))

@@ -1,18 +1,11 @@
 use super::stored::{HAND_OVER_AFTER, READ_AHEAD};
 use super::*;
 use crate::Purpose;
+use crate::egress::Pace;
 use crate::fixture::*;
-use crate::transfers::scheduler::{Priority, Rank, Tier};
 use crate::transfers::tests::{OLD, Rig, loads, saves};
 use crate::wire::PieceId::{Chunk, Proof};
 use crate::wire::{Hop, PieceId};
-
-const SEED: Priority = Priority(Tier::Live, Rank::Entry);
-const COPY: Priority = Priority(Tier::Live, Rank::Mate);
-const RELAY: Priority = Priority(Tier::Live, Rank::Subscriber);
-const REPAIR: Priority = Priority(Tier::Live, Rank::Asker);
-const CONTESTED: Priority = Priority(Tier::Contested, Rank::Asker);
-const BACKGROUND: Priority = Priority(Tier::Old, Rank::Spare);
 
 /// A live block with k = 32, in which each chunk has a proof of its own.
 fn live(rig: &mut Rig) -> Sample {
@@ -52,12 +45,11 @@ fn subscribers_get_the_header_at_once_and_then_this_nodes_lane_and_no_other() {
     let mate = rig.world.mates()[0];
     rig.give(mate, &block, set(0..8), Hop::Copy);
     let own = first(&rig.own_lane(&block), 2);
-    assert_eq!([COPY, REPAIR].map(|priority| rig.drain(priority)), [[], []]);
-    assert_eq!(rig.drain(RELAY), going_to(subscriber, &own));
+    assert_eq!(rig.drain(Pace::Live), going_to(subscriber, &own));
 
     rig.verdict(&block);
     let rest = rig.own_lane(&block).difference(&own);
-    assert_eq!(rig.drain(RELAY), going_to(subscriber, &rest), "it need not wait for those");
+    assert_eq!(rig.drain(Pace::Live), going_to(subscriber, &rest), "it need not wait for those");
 }
 
 #[test]
@@ -72,7 +64,7 @@ fn too_many_subscribers_are_served_by_priority_and_an_asker_joins_them() {
     crowd[1..].iter().for_each(|&peer| rig.world.add_subscriber(peer));
     let block = rig.complete(SLOT);
     rig.want(crowd[0], block.header, rig.own_lane(&block));
-    let served = pick!(rig.drain(RELAY), (peer, _) => *peer);
+    let served = pick!(rig.drain(Pace::Live), (peer, _) => *peer);
     assert!(crowd.iter().all(|peer| served.contains(peer)));
     assert!(served.is_sorted_by_key(|&peer| rig.world.epoch.lanes().priority(peer, ME)));
 }
@@ -88,15 +80,15 @@ fn only_a_seed_of_this_nodes_lane_from_the_proposer_is_copied_to_its_mates() {
     rig.give(PROPOSER, &block, first(&own, 3), Hop::Relay);
     rig.give(PROPOSER, &block, set(0..8).difference(&own), Hop::Seed);
     assert!(rig.call(|transfers, cx, env| transfers.on_link_up(cx, mates[1], env)).is_empty());
-    assert_eq!(rig.drain(COPY), []);
+    assert_eq!(rig.drain(Pace::Live), []);
 
     assert_eq!(announced(&rig.give(PROPOSER, &block, first(&own, 1), Hop::Seed)), mates[1..]);
-    assert_eq!(rig.drain(COPY).len(), 2 * (mates.len() - 1));
+    assert_eq!(rig.drain(Pace::Live).len(), 2 * (mates.len() - 1));
     rig.world.link([mates[0]]);
     for peer in [mates[0], rig.stranger] {
         rig.call(|transfers, cx, env| transfers.on_link_up(cx, peer, env));
     }
-    assert_eq!(rig.drain(COPY), going_to(mates[0], &first(&own, 1)), "it was late");
+    assert_eq!(rig.drain(Pace::Live), going_to(mates[0], &first(&own, 1)), "it was late");
 }
 
 #[test]
@@ -218,14 +210,14 @@ fn an_asker_is_served_from_the_disk_a_little_ahead_and_is_told_if_it_wants_what_
     let ahead = READ_AHEAD as u32;
     rig.world.store(&block.header, set(0..ahead + 9));
     assert_eq!(announced(&rig.want(asker, block.header, set(0..512))), [asker]);
-    assert_eq!(rig.drain(BACKGROUND), []);
+    assert_eq!(rig.drain(Pace::Scavenger), []);
     let effects = rig.tick_after(NANO);
     assert_eq!(effects.sent(), [(asker, Message::Holding(block.id(), set(0..ahead + 9)))]);
     assert_eq!(loads(&effects), [set(0..ahead)]);
     rig.loaded(&block, &set(0..ahead));
     assert!(rig.tick_after(NANO).is_empty());
-    assert_eq!(rig.drain(REPAIR), []);
-    assert_eq!(rig.drain(BACKGROUND).len(), READ_AHEAD);
+    assert_eq!(rig.drain(Pace::Live), []);
+    assert_eq!(rig.drain(Pace::Scavenger).len(), READ_AHEAD);
     assert_eq!(loads(&rig.tick_after(NANO)), [set(ahead..ahead + 9)]);
 }
 
@@ -247,8 +239,7 @@ fn peers_that_ask_for_just_this_nodes_lane_of_a_live_block_rank_with_its_subscri
     let block = rig.complete(SLOT);
     rig.want(PeerId(2), block.header, set(0..4));
     rig.want(PeerId(3), block.header, first(&rig.own_lane(&block), 1));
-    assert_eq!(pick!(rig.drain(RELAY), (peer, _) => *peer), [PeerId(3)]);
-    assert_eq!(rig.drain(REPAIR).len(), 4);
+    assert_eq!(pick!(rig.drain(Pace::Live), (peer, _) => *peer), [3, 2, 2, 2, 2].map(PeerId));
 }
 
 #[test]
@@ -259,11 +250,8 @@ fn the_blocks_of_a_proposer_that_equivocates_are_sent_after_all_other_live_ones(
     for (block, chunks) in transfers.iter().zip([set(0..2), set(2..4)]) {
         rig.want(rig.stranger, block.header, chunks);
     }
-    assert_eq!(rig.drain(REPAIR), [2, 3].map(|index| (rig.stranger, Chunk(index))));
-    rig.world.wait(ms(100));
-    assert_eq!(rig.drain(CONTESTED), [0, 1].map(|index| (rig.stranger, Chunk(index))));
-    let is_contested =
-        transfers.map(|block| rig.get(block.header).unwrap().tier() == Tier::Contested);
+    assert_eq!(rig.drain(Pace::Live), [2, 3, 0, 1].map(|index| (rig.stranger, Chunk(index))));
+    let is_contested = transfers.map(|block| rig.get(block.header).unwrap().is_contested());
     assert_eq!(is_contested, [true, false]);
 }
 
@@ -298,14 +286,14 @@ fn a_peer_that_stops_or_refuses_or_leaves_gets_no_more_and_the_header_again_if_i
     for (id, hop) in [(Chunk(1), Hop::Seed), (Chunk(2), Hop::Relay)] {
         rig.transfers.on_lost(peers[0], crate::signal::Shipment { alias, id, hop });
     }
-    assert_eq!(rig.drain(REPAIR), [(peers[0], Chunk(2))]);
+    assert_eq!(rig.drain(Pace::Live), [(peers[0], Chunk(2))]);
 }
 
 /// Sends seeds until there are none.
 fn seed(rig: &mut Rig) -> Vec<(PeerId, PieceId)> {
     let steps = (0..200).flat_map(|_| {
         rig.world.wait(ms(5));
-        rig.drain(SEED)
+        rig.drain(Pace::Seed)
     });
     steps.collect()
 }
@@ -318,7 +306,7 @@ fn a_proposers_askers_wait_for_its_seeds_and_publishing_again_changes_nothing() 
     rig.verdict(&block);
     rig.want(rig.stranger, block.header, set(0..4));
     assert!(rig.transfers.is_seeding() && rig.transfers.askers_wait(START, block.id()));
-    assert_eq!(rig.drain(REPAIR), []);
+    assert_eq!(rig.drain(Pace::Live), []);
     rig.tick_after(NANO);
     let seeds = seed(&mut rig);
     assert_eq!(seeds.len(), 2 * 64);
@@ -328,7 +316,7 @@ fn a_proposers_askers_wait_for_its_seeds_and_publishing_again_changes_nothing() 
     assert_eq!(announced(&rig.world.effects()), entries);
     rig.publish(&block);
     assert!(!rig.transfers.is_seeding() && !rig.transfers.askers_wait(rig.world.now(), block.id()));
-    assert_eq!(rig.drain(REPAIR).len(), 4);
+    assert_eq!(rig.drain(Pace::Live).len(), 4);
 
     let alias = rig.transfers.live_alias(block.id()).unwrap();
     let (peer, id) = seeds[1];
@@ -350,7 +338,7 @@ fn a_proposer_whose_entries_all_refuse_serves_askers_and_seeds_again_to_those_th
     });
     rig.want(rig.stranger, block.header, set(0..4));
     assert_eq!(seed(&mut rig), []);
-    assert_eq!(rig.drain(REPAIR).len(), 4);
+    assert_eq!(rig.drain(Pace::Live).len(), 4);
     let stranger = rig.stranger;
     rig.call(|transfers, cx, env| _ = transfers.on_watch(cx, stranger, block.id(), env));
     assert_eq!(seed(&mut rig).len(), 2 * 32, "one entry needs k chunks, and their proofs");

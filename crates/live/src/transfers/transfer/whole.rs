@@ -24,6 +24,7 @@ use super::{State, Transfer};
 use crate::cx::Cx;
 use crate::label::Label;
 use crate::signal::{Service, Signal};
+use crate::transfers::backstop::is_clear;
 use crate::transfers::env::Env;
 use crate::transfers::scheduler::{pace, time_at};
 use crate::wire::{Message, Piece, PieceId};
@@ -181,8 +182,10 @@ impl Transfer {
         let (id, extra_wait) = (self.id(), self.extra_wait(env));
         let (started_at, peers) = (self.started_at, env.peers);
         let Some(whole) = &mut self.whole else { return false };
-        let waited =
-            (cx.now - whole.waiting_since.unwrap_or(started_at)).saturating_sub(extra_wait);
+        // A full downlink buys no second copy of a block that is coming.
+        let gained_at = if is_clear(&peers.capacity) { Time::ZERO } else { self.gained_at };
+        let since = whole.waiting_since.unwrap_or(started_at).max(gained_at);
+        let waited = (cx.now - since).saturating_sub(extra_wait);
         if waited > FIRST_WAIT * (1 << whole.rounds) {
             let unasked = whole.announcers.iter().map(PeerId);
             let mut unasked = Vec::from_iter(unasked.filter(|peer| {
@@ -226,6 +229,7 @@ impl Transfer {
             return false;
         }
         cx.raise(Signal::Useful(peer, 1));
+        self.gained_at = cx.now;
         let first_at = *self.first_chunk_at.get_or_insert(cx.now);
         if segments.len() == self.held.segments().count() {
             let bytes = Vec::from_iter(segments.values().map(|it| &it[..])).concat();

@@ -95,6 +95,23 @@ fn no_lane_is_quiet_while_earlier_blocks_fill_the_link() {
     assert_ne!(extras(&rig.run(5, [0, 0], false)), []);
 }
 
+#[test]
+fn a_long_block_asks_for_its_last_chunks_though_every_lane_has_sent_one_too_few() {
+    let mut rig = Rig::new();
+    let quota = Some((K as f64, Tuning::default()));
+    rig.fetcher.set_quota(rig.world.now(), quota, &rig.held);
+    assert_eq!(extras(&rig.run(33, [3, 3], false)), []);
+    let asked = extras(&rig.run(12, [0, 0], false));
+    assert!(asked.iter().map(|&(_, it)| it).sum::<i16>() > 0, "{asked:?}");
+}
+
+#[test]
+fn lanes_that_are_done_show_that_a_quiet_one_is_not_queued() {
+    let mut rig = Rig::new();
+    rig.run(5, [0, PER_TICK], true);
+    assert_ne!(extras(&rig.run(10, [0, 0], true)), []);
+}
+
 fn substitutes(rig: &mut Rig) -> Vec<PeerId> {
     rig.world.call(|cx, env| rig.fetcher.find_substitutes(cx, env))
 }

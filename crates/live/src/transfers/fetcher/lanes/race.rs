@@ -131,6 +131,18 @@ impl LaneMonitor {
         }
     }
 
+    /// Tries the next member for a lane that has no source and no challenger. To wait for its claim would take a round trip.
+    pub(super) fn try_next(&mut self, cx: &mut Cx, at: usize, held: &Verified, view: &View) {
+        let lane = &self.lanes[at];
+        if lane.trouble == Some(Trouble::NoSource)
+            && lane.challengers.is_empty()
+            && let Some(peer) = self.next_member(cx, at, held.layout().block_bytes(), view)
+        {
+            self.lanes[at].claims.push_back((peer, IndexSet::EMPTY));
+            self.challenge(cx, at, held, view);
+        }
+    }
+
     /// Stops the challengers that a lane's source has outrun, or all but one that has outrun the source.
     pub(super) fn settle(&mut self, cx: &mut Cx, at: usize, view: &View) {
         let progress = self.progress_at(cx.now);
@@ -153,11 +165,12 @@ impl LaneMonitor {
             let showing = match lane.trouble.filter(|_| view.peers.links.answers(old)) {
                 Some(Trouble::Withheld) if lane.is_delivering => Showing::Poor,
                 Some(Trouble::Withheld) => Showing::Silent,
+                _ if lane.has_stopped && view.peers.links.answers(old) => Showing::Stopped,
                 _ => Showing::Blameless,
             };
             lane.dismiss(cx, self.block, old, showing);
         }
-        (lane.is_delivering, lane.has_moved) = (true, true);
+        (lane.is_delivering, lane.has_moved, lane.has_stopped) = (true, true, false);
         lane.trouble = None;
         lane.moved = Mark { count: lane.count, progress };
         lane.marks = [lane.moved; 3];

@@ -25,14 +25,12 @@ impl LaneMonitor {
     /// those, and the providers that are too new to be sure of.
     pub fn substitute(&mut self, cx: &mut Cx, block_bytes: u64, view: &View) -> Vec<PeerId> {
         let (now, contacts, mut asked) = (cx.now, view.overlay.contacts(), Vec::new());
-        let works = |&peer: &PeerId| {
-            view.peers.links.answers(peer) && !view.peers.scores.is_avoided(now, peer)
-        };
-        for (at, lane) in self.lanes.iter_mut().enumerate() {
+        for at in 0..self.lanes.len() {
+            let lane = &mut self.lanes[at];
             if lane.is_delivering || lane.stand_in.is_some() || contacts.my_lane() == Some(at) {
                 continue;
             }
-            if lane.senders().any(|it| works(&it)) {
+            if lane.senders().any(|it| works(now, it, view)) {
                 let is_new = self.started_at < view.overlay.subscribed_at(at) + HEADER_LEAD;
                 if is_new && lane.asked_at.is_none() {
                     lane.asked_at = Some(now);
@@ -40,14 +38,8 @@ impl LaneMonitor {
                 }
                 continue;
             }
-            let others = view.overlay.alternatives(now, at, &view.peers);
-            let others = view.overlay.provider(at).into_iter().chain(others).filter(works);
-            let untried = others.filter(|&it| Some(it) != self.proposer && lane.tries(it) == 0);
-            let wait = |&peer: &PeerId| {
-                let busy_s = block_bytes as f64 / contacts.uplink(peer).max(1.0);
-                view.answer_time(peer) + seconds(busy_s * cx.rng.random_range(0.0..SPREAD))
-            };
-            let Some(peer) = untried.min_by_key(wait) else { continue };
+            let Some(peer) = self.next_member(cx, at, block_bytes, view) else { continue };
+            let lane = &mut self.lanes[at];
             debug!(block = ?self.block, lane = at, source = ?lane.source, ?peer, "a lane has a substitute");
             if let Some(old) = lane.source.replace(peer) {
                 lane.dismiss(cx, self.block, old, Showing::Blameless);
@@ -59,9 +51,33 @@ impl LaneMonitor {
         asked
     }
 
+    /// The member that would soonest send a lane, of those that work and have not been tried.
+    pub(super) fn next_member(
+        &self,
+        cx: &mut Cx,
+        at: usize,
+        block_bytes: u64,
+        view: &View,
+    ) -> Option<PeerId> {
+        let (now, lane) = (cx.now, &self.lanes[at]);
+        let others = view.overlay.alternatives(now, at, &view.peers);
+        let others =
+            view.overlay.provider(at).into_iter().chain(others).filter(|&it| works(now, it, view));
+        let untried = others
+            .filter(|&it| ![self.proposer, lane.source].contains(&Some(it)) && lane.tries(it) == 0);
+        untried.min_by_key(|&peer| {
+            let busy_s = block_bytes as f64 / view.overlay.contacts().uplink(peer).max(1.0);
+            view.answer_time(peer) + seconds(busy_s * cx.rng.random_range(0.0..SPREAD))
+        })
+    }
+
     /// When a lane's first chunks can come, if its source had to be asked for them.
     pub fn answer_due_at(&self, lane: usize, view: &View) -> Time {
         let lane = &self.lanes[lane];
         lane.asked_at.zip(lane.source).map_or(Time::ZERO, |(at, peer)| at + view.answer_time(peer))
     }
+}
+
+fn works(now: Time, peer: PeerId, view: &View) -> bool {
+    view.peers.links.answers(peer) && !view.peers.scores.is_avoided(now, peer)
 }

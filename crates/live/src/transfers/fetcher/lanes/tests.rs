@@ -510,3 +510,35 @@ fn others_are_asked_as_soon_as_a_challenger_should_have_begun_to_send() {
         assert_eq!(asked.is_empty(), sends);
     }
 }
+
+/// A rig whose source has delivered well, and has then sent no packet for three ticks.
+fn with_stopped_source() -> (Rig, Effects) {
+    let mut rig = Rig::new(strict());
+    rig.run(20, FULL);
+    rig.is_source_heard = false;
+    let effects = rig.run(3, 0);
+    (rig, effects)
+}
+
+#[test]
+fn a_source_that_stops_has_one_challenger_at_once_which_need_not_claim_anything() {
+    let (rig, effects) = with_stopped_source();
+    let tried = pick!(effects.sent(), (peer, Message::Want { .. }) => *peer);
+    assert!(matches!(tried[..], [peer] if rig.others.contains(&peer)), "{tried:?}");
+
+    let mut heard = Rig::new(strict());
+    heard.run(20, FULL);
+    assert!(
+        heard.run(3, 0).sent().is_empty(),
+        "a source that is heard may only wait for its entries"
+    );
+}
+
+#[test]
+fn a_source_that_stops_and_still_answers_is_marked_once_another_has_delivered() {
+    let (mut rig, _) = with_stopped_source();
+    rig.sender = Some(rig.monitor.lanes[rig.lane].challengers[0].peer);
+    rig.is_source_heard = true;
+    rig.run(2, 2 * FULL);
+    assert_eq!(rig.monitor.lanes[rig.lane].left, [(rig.source, Showing::Stopped)]);
+}

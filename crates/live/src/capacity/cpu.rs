@@ -1,0 +1,105 @@
+//! The CPU as a part of the link.
+//!
+//! A host whose cores are full carries no more, however fast its link is. So once the traffic keeps them busy, the
+//! node claims only the rate that would use [`AIMED_LOAD`] of them. The chain's advice and its peers' quotas follow
+//! that claim. The node itself is not slowed by it, since a burst may well use all of a core.
+//!
+//! The limit is the traffic, scaled by the load. That is wrong for a light load, which is mostly fixed costs and
+//! waits for a core. So only a heavy load sets the limit, and it expires otherwise.
+
+use std::time::Duration;
+
+use crate::{BYTES_PER_MBIT, Time};
+
+const AIMED_LOAD: f64 = 0.75;
+/// A load sets the limit from here on. A chain that heeds its advice stays a little above this.
+const HEAVY_LOAD: f64 = 0.5;
+/// The load is averaged over a slot, so that one block's burst sets no limit, and over this long at least.
+const LEAST_SPAN: Duration = Duration::from_millis(400);
+/// No limit is lower, in bytes a second. A host that is busy with less than half of this is busy with other work.
+const LEAST_LIMIT: f64 = 40.0 * BYTES_PER_MBIT;
+/// Under a light load the limit doubles in this many spans, until it exceeds the link.
+const DOUBLING_SPANS: f64 = 4.0;
+
+/// Rates are in bytes a second.
+pub(super) struct Cpu {
+    /// When the last report came, and all the bytes that had been sent and received by then.
+    mark: Option<(Time, u64)>,
+    load: f64,
+    /// The mean of the two directions.
+    traffic: f64,
+    limit: f64,
+}
+
+impl Cpu {
+    pub fn new() -> Self {
+        Self { mark: None, load: 0.0, traffic: 0.0, limit: f64::INFINITY }
+    }
+
+    pub fn load(&self) -> f64 {
+        self.load
+    }
+
+    pub fn limit(&self) -> f64 {
+        self.limit
+    }
+
+    /// Takes in the `load` since the last report, and all the bytes that have crossed a link whose faster
+    /// direction has this `rate`.
+    pub fn observe(&mut self, now: Time, load: f64, bytes: u64, slot: Duration, rate: f64) {
+        let Some((then, before)) = self.mark.replace((now, bytes)).filter(|it| it.0 < now) else {
+            return;
+        };
+        let spans = (now - then).div_duration_f64(slot.max(LEAST_SPAN));
+        let weight = 1.0 - (-spans).exp();
+        let traffic = bytes.saturating_sub(before) as f64 / 2.0 / (now - then).as_secs_f64();
+        self.load += weight * (load - self.load);
+        self.traffic += weight * (traffic - self.traffic);
+        if self.load >= HEAVY_LOAD && self.traffic >= LEAST_LIMIT / 2.0 {
+            self.limit = (self.traffic * AIMED_LOAD / self.load).max(LEAST_LIMIT);
+        } else if self.limit < rate {
+            self.limit *= (spans / DOUBLING_SPANS).exp2();
+        } else {
+            self.limit = f64::INFINITY;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::{START, ms};
+
+    const LINK: f64 = 1e9;
+
+    /// Reports every 100 ms, each with the load and the bytes a second of its time.
+    fn limit_after(slot_ms: u64, reports: u64, report: impl Fn(u64) -> (f64, f64)) -> f64 {
+        let (mut cpu, mut bytes) = (Cpu::new(), 0);
+        for nth in 0..reports {
+            let (load, rate) = report(nth);
+            bytes += (0.2 * rate) as u64;
+            cpu.observe(START + ms(100 * nth), load, bytes, ms(slot_ms), LINK);
+        }
+        cpu.limit()
+    }
+
+    #[test]
+    fn full_cores_limit_the_claim_within_half_a_second() {
+        assert!((limit_after(200, 5, |_| (1.0, 40e6)) / 40e6 - AIMED_LOAD).abs() < 0.01);
+    }
+
+    #[test]
+    fn a_light_load_a_burst_in_a_long_slot_and_a_host_that_is_busy_with_other_work_set_no_limit() {
+        let burst = |nth| if nth % 60 < 15 { (1.0, 12e6) } else { (0.05, 0.0) };
+        assert_eq!(limit_after(6000, 255, burst), f64::INFINITY);
+        assert_eq!(limit_after(200, 100, |_| (0.3, 10e6)), f64::INFINITY);
+        assert_eq!(limit_after(200, 100, |_| (1.0, 1e6)), f64::INFINITY);
+    }
+
+    #[test]
+    fn a_limit_has_a_floor_and_expires() {
+        let spell = |nth| if nth < 20 { (1.0, 3e6) } else { (0.1, 3e6) };
+        assert_eq!(limit_after(200, 20, spell), LEAST_LIMIT);
+        assert_eq!(limit_after(200, 200, spell), f64::INFINITY);
+    }
+}
