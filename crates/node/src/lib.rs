@@ -136,6 +136,8 @@ pub mod hooks {
 
 // These, `items` and `turn` are for the lab and the command line, and may change in any release.
 #[doc(hidden)]
+pub use driver::CpuMeter;
+#[doc(hidden)]
 pub use socket::SOCKET_BUFFER_BYTES;
 #[doc(hidden)]
 pub use transport::{Probed, QuicSettings, probe};

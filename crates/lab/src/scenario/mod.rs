@@ -5,6 +5,7 @@
 //! Slots and times here count from the first slot that carries a block, so that a longer warm-up
 //! changes nothing else. Unknown fields are errors: a misspelt fault must not pass as a calm run.
 
+mod cpu;
 mod faults;
 mod items;
 mod network;
@@ -20,6 +21,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use swell_node::items::Settings;
 
+pub use cpu::Cpu;
 pub use faults::{
     Adversary, Behaviour, Conduct, Direction, DiskState, Effect, Event, Flaw, Group, Pick, Tactic,
 };
@@ -380,6 +382,10 @@ pub struct NodeSettings {
     /// See `journal/judging-every-reply.md`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub queries_per_s: Option<f64>,
+    /// Makes a simulated node pay measured prices for its work, so that a run predicts a shortage of CPU. It is off
+    /// since the prices are those of one host; turn it on to size a host. See `journal/a-simulated-cpu.md`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cpu: Option<Cpu>,
     /// Changes to the protocol's tuning values, by name, for experiments.
     pub tuning: BTreeMap<String, f64>,
 }
@@ -416,6 +422,7 @@ impl Default for NodeSettings {
             get_timeout_s: 4.0,
             gets_name_slots: false,
             queries_per_s: None,
+            cpu: None,
             tuning: BTreeMap::new(),
         }
     }

@@ -26,6 +26,7 @@ const SIZE_MB: Range = 0.0..=swell_codec::MAX_BLOCK_BYTES as f64 / 1e6;
 const MIN_SUPPLY_MB: f64 = 16e-6;
 const EXPONENT: Range = 0.0..=10.0;
 const FACTOR: Range = 0.001..=1_000.0;
+const PRICE: Range = 0.0..=10_000.0;
 const SLOTS: Range = 0.0..=100_000.0;
 
 fn within(field: &str, value: impl Into<Option<f64>>, range: Range) -> Result<(), Error> {
@@ -87,6 +88,13 @@ impl Scenario {
         within("node.turn_notice_s", self.node.turn_notice_s, SECONDS)?;
         within("node.get_timeout_s", self.node.get_timeout_s, 0.1..=60.0)?;
         within("node.queries_per_s", self.node.queries_per_s, 0.01..=10_000.0)?;
+        if let Some(cpu) = self.node.cpu {
+            within("node.cpu.cores", cpu.cores, 0.01..=1_000.0)?;
+            within("node.cpu.wake_us", cpu.wake_us, PRICE)?;
+            within("node.cpu.send_us", cpu.send_us, PRICE)?;
+            within("node.cpu.datagram_us", cpu.datagram_us, PRICE)?;
+            within("node.cpu.block_ms_per_mb", cpu.block_ms_per_mb, PRICE)?;
+        }
         within("expect.deadline_s", self.expect.deadline_s, SECONDS)?;
         within("expect.later.deadline_s", self.expect.later.map(|l| l.deadline_s), SECONDS)?;
         for own in &self.expect.slots {

@@ -12,6 +12,7 @@ use swell_protocol::{Counters, Engine, Input, Slot, Swarm, Time, custody, live};
 
 use super::client::Client;
 use super::clock::Clock;
+use super::cpu::Cpu;
 use super::disk::Disk;
 use super::items::Items;
 use super::post::{Bag, Post};
@@ -172,6 +173,7 @@ impl Machine {
         transport.is_behind_nat =
             stage.plan.is_follower(self.me) && stage.plan.validators[self.me].behind_nat;
         let mut process = Process::new(self.me, engine, transport, items, clock, slot);
+        process.cpu = stage.plan.node.cpu.map(|prices| Cpu::new(prices, now));
         process.announce_epochs(now, stage);
         // Every validator has one address, and NAT shows its peers another than its own.
         let seen = |index: usize| [u8::from(stage.plan.validators[index].behind_nat); 4];

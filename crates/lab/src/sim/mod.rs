@@ -9,7 +9,7 @@
 //! | `ticker`, `post`, `cores` | time and the network: the machines that are due, the datagrams between them, and the threads that run them |
 //! | `machine` | one validator: `wire`, `disk` and `client`, and a `process` while it is up |
 //! | `bottlenecks`, `bulk` | the caps that several machines share, and TCP on one machine's link |
-//! | `process` | the node around the engine, with `transport` for QUIC and `cost` for CPU time |
+//! | `process` | the node around the engine, with `transport` for QUIC and `cost` and `cpu` for CPU time |
 //! | `impostor` | the one liar that works on the transport's own frames |
 //! | `items` | that node's cache and drafts |
 //! | `library`, `recipes`, `sketch` | what stands in for rebuilds, for caches and for the store in a large run |
@@ -23,6 +23,7 @@ mod client;
 mod clock;
 mod cores;
 mod cost;
+mod cpu;
 mod diagnose;
 mod disk;
 mod impostor;

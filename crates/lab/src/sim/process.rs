@@ -21,6 +21,7 @@ use swell_protocol::{
 
 use super::client::Client;
 use super::clock::Clock;
+use super::cpu::Cpu;
 use super::disk::Disk;
 use super::impostor::Impostor;
 use super::items::{Draft, Items};
@@ -81,6 +82,8 @@ pub(super) struct Process {
     turns: u32,
     /// The CPU time of this turn's packets, which keeps it from the next.
     packet_cpu: Duration,
+    /// Its cores, if the scenario has them. Their prices then replace that time.
+    pub cpu: Option<Cpu>,
     network_free: Duration,
     coder_free: Duration,
     disk_free: Duration,
@@ -126,6 +129,7 @@ impl Process {
             jobs_begun: 0,
             turns: 0,
             packet_cpu: Duration::ZERO,
+            cpu: None,
             network_free: Duration::ZERO,
             coder_free: Duration::ZERO,
             disk_free: Duration::ZERO,
@@ -184,7 +188,12 @@ impl Process {
             Output::Live(live::Output::Dial(peer)) => self.transport.dial(now, peer),
             Output::Live(live::Output::Close(peer)) => self.transport.close(peer),
             Output::Live(live::Output::Rebuild(block, commitment, pieces)) => {
-                let takes = cost::REBUILD.of(commitment.layout().block_bytes() as usize);
+                let bytes = commitment.layout().block_bytes();
+                let takes = cost::REBUILD.of(bytes as usize);
+                if let Some(cpu) = &mut self.cpu {
+                    let done_at = cpu.charge_block(now, bytes);
+                    self.coder_free = self.coder_free.max(done_at.saturating_sub(takes));
+                }
                 self.code(now, takes, Job::Rebuild(block, commitment, pieces));
             }
             Output::Live(live::Output::Remember(rates)) => parts.disk.remember(rates),

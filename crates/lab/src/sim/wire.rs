@@ -18,7 +18,7 @@ use crate::plan::{Direction, Link, Plan};
 
 /// How often a busy node's network thread wakes.
 pub(super) const TICK: Duration = Duration::from_millis(2);
-/// What a socket holds for a process that is not reading it: about 4 MB.
+/// What a socket holds for a process that is paused or short of CPU: about 4 MB.
 const SOCKET_DATAGRAMS: usize = 2800;
 /// A bulk transfer's other end, which is no validator.
 const BULK_PEER: usize = usize::MAX;
@@ -180,8 +180,11 @@ impl Wire {
                 Fate::Delivered(arrives) => {
                     flight.arrives = arrives;
                     self.traffic.ingress_bytes += u64::from(flight.wire_bytes);
-                    let full = here.paused && self.socket.len() >= SOCKET_DATAGRAMS;
-                    if here.running && !full {
+                    // Those that are still in the downlink's queue take no room.
+                    let is_full = self.socket.get(SOCKET_DATAGRAMS - 1).is_some_and(|last| {
+                        here.paused || (stage.plan.node.cpu.is_some() && last.arrives <= now)
+                    });
+                    if here.running && !is_full {
                         self.socket.push_back(flight);
                     }
                 }

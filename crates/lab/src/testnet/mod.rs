@@ -168,6 +168,10 @@ impl Args {
             "only the simulator has `blocks.heed_advice`; remove it, or use `swell sim`"
         );
         ensure!(
+            plan.node.cpu.is_none(),
+            "only the simulator has `node.cpu`; remove it, or use `swell sim`"
+        );
+        ensure!(
             plan.node.tuning.is_empty(),
             "only the simulator has `node.tuning`; remove it, or use `swell sim`"
         );

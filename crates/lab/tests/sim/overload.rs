@@ -161,3 +161,24 @@ fn a_colluding_third_neither_builds_a_backlog_nor_lowers_the_advice() {
     assert!(!verdicts.broken(), "{verdicts}");
     assert!(history.run.plan.blocks == plan.blocks, "a block was cut");
 }
+
+#[test]
+fn nodes_that_are_short_of_cpu_fall_behind_unless_the_chain_heeds_their_advice() {
+    let last_third_s = |cpu: &str, heeds: bool| {
+        let text = format!(
+            "warm_up_s = 7
+             validators = {{ count = 4, classes = [{{ name = 'all', mbps = 400 }}] }}
+             network = {{ regions = 'world' }}
+             node = {{ slot_s = 0.4{cpu} }}
+             blocks = {{ count = 15, size_mb = 2, proposers_per_slot = 3, heed_advice = {heeds} }}"
+        );
+        let plan = Plan::resolve(&Scenario::parse(&text).unwrap(), Overrides::default()).unwrap();
+        let history = Simulation::new(plan).exact(false).run();
+        let summary = swell_lab::summary::Summary::of(&history, &check(&history));
+        summary.p99_by_third_s[2].unwrap_or(f64::INFINITY)
+    };
+    let short = ", cpu = { cores = 0.15 }";
+    let [free, heedless, heeding] =
+        [("", false), (short, false), (short, true)].map(|(cpu, heeds)| last_third_s(cpu, heeds));
+    assert!(free < 0.7 && heedless > 2.0 && heeding < 1.2, "{free}, {heedless}, {heeding} s");
+}

@@ -15,7 +15,7 @@ const PERIOD: Duration = Duration::from_millis(100);
 /// A period that lasts this long had the process stopped, and says nothing of its load.
 const PAUSE: Duration = Duration::from_secs(2);
 
-/// It must be made on the network thread.
+/// The network thread's load, period by period.
 pub struct CpuMeter {
     /// Absent if the kernel keeps no such counts.
     schedstat: Option<File>,
@@ -28,11 +28,18 @@ pub struct CpuMeter {
 }
 
 impl CpuMeter {
-    pub fn new(now: Instant) -> Self {
+    /// The meter of the calling thread.
+    pub(crate) fn new(now: Instant) -> Self {
         let schedstat = File::open("/proc/thread-self/schedstat").ok();
+        let began = (now, scheduled(schedstat.as_ref()).unwrap_or_default());
+        Self { schedstat, began, ..Self::of_turns(now) }
+    }
+
+    /// A meter that does not ask the scheduler, for turns in virtual time.
+    pub fn of_turns(now: Instant) -> Self {
         Self {
-            began: (now, scheduled(schedstat.as_ref()).unwrap_or_default()),
-            schedstat,
+            began: (now, Duration::ZERO),
+            schedstat: None,
             in_turns: Duration::ZERO,
             rebuilds_waited: Duration::ZERO,
             waiting_since: None,
@@ -74,7 +81,7 @@ mod tests {
     /// The load of a period of ten turns, which take so long each.
     fn load(turn: Duration, gap: Duration, rebuild_waits: bool) -> Option<f64> {
         let now = Instant::now();
-        let mut meter = CpuMeter { schedstat: None, ..CpuMeter::new(now) };
+        let mut meter = CpuMeter::of_turns(now);
         let mut ends = (1..=10).map(|nth| now + nth * gap);
         ends.find_map(|end| meter.after_turn([end - turn, end], rebuild_waits))
     }

@@ -45,7 +45,7 @@ use crate::transport::Transport;
 use crate::turn::{self, Host};
 pub use addresses::AddressBook;
 pub use clients::Clients;
-use cpu::CpuMeter;
+pub use cpu::CpuMeter;
 pub use disk::DiskThreads;
 use inbox::Inbox;
 pub use items::{Items, SharedStock};

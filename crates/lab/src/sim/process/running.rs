@@ -33,6 +33,7 @@ impl Running<'_> {
         let now = self.now;
         let stage = self.parts.stage;
         self.parts.wire.prefetch(now);
+        self.process.cpu.iter_mut().for_each(|cpu| cpu.begin_turn(now));
         let slot = stage.slot_at(self.process.me, now);
         let was = self.process.slot;
         let is_told =
@@ -70,14 +71,18 @@ impl Running<'_> {
         process.start_writes(now, stage);
         process.reserve_ahead(now, stage);
         process.record_state(now, &mut self.parts);
-        process.network_free = now
-            + cost::with_helpers(std::mem::take(&mut process.packet_cpu))
-            + cost::SIGN * signatures.made
-            + cost::VERIFY * signatures.checked;
+        let signing = cost::SIGN * signatures.made + cost::VERIFY * signatures.checked;
+        process.network_free =
+            now + cost::with_helpers(std::mem::take(&mut process.packet_cpu)) + signing;
         process.turns += 1;
         if process.turns.is_multiple_of(if stage.is_exact { CHECK_TURNS } else { 16 * CHECK_TURNS })
         {
             process.engine.swarm().check_invariants();
+        }
+        if let Some(cpu) = &mut process.cpu {
+            let load = cpu.end_turn(now, signing);
+            process.network_free = cpu.next_turn();
+            load.into_iter().for_each(|it| turn::handle(self, live::Input::CpuLoad(it).into()));
         }
     }
 
@@ -169,6 +174,9 @@ impl Running<'_> {
             }
             turn::handle(self, hint);
         }
+        if let Some(cpu) = &mut self.process.cpu {
+            cpu.charge_block(self.now, block_bytes);
+        }
         turn::handle(self, live::Input::Publish(slot, encoded).into());
         Ok(())
     }
@@ -188,13 +196,22 @@ impl Host for Running<'_> {
 
     /// On a slow link, datagrams are taken from the socket only as their inputs are needed, which saves copying them.
     fn receive(&mut self) -> bool {
-        let Process { transport, engine, .. } = &mut *self.process;
+        let Process { transport, engine, cpu, .. } = &mut *self.process;
         transport.run_timers(self.now);
         let read_datagrams = self.parts.stage.plan.network.read_datagrams;
-        if read_datagrams.is_some() || engine.swarm().live().downlink() >= live::FAST_LINK {
-            while let Some(flight) = self.parts.wire.receive(self.now) {
+        let joins_runs =
+            read_datagrams.is_some() || engine.swarm().live().downlink() >= live::FAST_LINK;
+        if joins_runs || cpu.is_some() {
+            let most = cpu.as_ref().map_or(usize::MAX, |cpu| cpu.affordable_reads(self.now));
+            let flights = std::iter::from_fn(|| self.parts.wire.receive(self.now)).take(most);
+            let mut count = 0;
+            for flight in flights {
                 transport.receive(self.now, flight.from.into(), flight.frame);
+                count += 1;
             }
+            cpu.iter_mut().for_each(|cpu| cpu.charge_reads(self.now, count));
+        }
+        if joins_runs {
             transport.coalesce(read_datagrams);
         }
         false
@@ -202,7 +219,7 @@ impl Host for Running<'_> {
 
     fn poll_input(&mut self) -> Option<Input> {
         let transport = &mut self.process.transport;
-        while transport.inputs.is_empty() {
+        while transport.inputs.is_empty() && self.process.cpu.is_none() {
             let flight = self.parts.wire.receive(self.now)?;
             transport.receive(self.now, flight.from.into(), flight.frame);
         }
@@ -233,6 +250,9 @@ impl Host for Running<'_> {
     }
 
     fn flush(&mut self) {
+        if let Some(cpu) = &mut self.process.cpu {
+            cpu.charge_sends(self.now, &self.process.transport.outgoing);
+        }
         for datagram in self.process.transport.outgoing.drain(..) {
             self.parts.wire.send(self.parts.stage, self.now, datagram, self.parts.post);
         }
