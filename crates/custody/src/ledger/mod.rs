@@ -38,7 +38,8 @@ const LOOK_AGAIN: Duration = Duration::from_secs(1);
 pub struct Ledger {
     pub retention: Retention,
     pub tombstones: Tombstones,
-    entries: BTreeMap<Root, Entry>,
+    /// They are boxed, since the map's nodes are half empty.
+    entries: BTreeMap<Root, Box<Entry>>,
     /// Every claim by its slot. Those with no slot come first.
     by_slot: BTreeSet<(Option<Slot>, ClaimKey, Root)>,
     /// The claims of expired slots, by the time at which each is next looked at.
@@ -86,15 +87,15 @@ impl Ledger {
     }
 
     pub fn get(&self, root: Root) -> Option<&Entry> {
-        self.entries.get(&root)
+        self.entries.get(&root).map(Box::as_ref)
     }
 
     pub fn get_mut(&mut self, root: Root) -> Option<&mut Entry> {
-        self.entries.get_mut(&root)
+        self.entries.get_mut(&root).map(Box::as_mut)
     }
 
     pub fn entries(&self) -> impl Iterator<Item = &Entry> {
-        self.entries.values()
+        self.entries.values().map(Box::as_ref)
     }
 
     /// The roots after `root`, and then the others.
@@ -106,7 +107,7 @@ impl Ledger {
     pub fn with_prefix(&self, prefix: [u8; 8]) -> impl Iterator<Item = &Entry> {
         let filled =
             |byte| Root::from_bytes(std::array::from_fn(|at| *prefix.get(at).unwrap_or(&byte)));
-        self.entries.range(filled(0)..=filled(u8::MAX)).map(|(_, entry)| entry)
+        self.entries.range(filled(0)..=filled(u8::MAX)).map(|(_, entry)| &**entry)
     }
 
     pub fn claim_count(&self) -> usize {
@@ -118,7 +119,7 @@ impl Ledger {
         slots: Range<Option<Slot>>,
     ) -> impl DoubleEndedIterator<Item = (&Entry, &Lease)> {
         let keys = self.by_slot.range(first_in(slots.start)..first_in(slots.end.max(slots.start)));
-        keys.map(|(_, key, root)| (&self.entries[root], key))
+        keys.map(|(_, key, root)| (&*self.entries[root], key))
             .map(|(it, key)| (it, &*it.leases[key]))
     }
 
@@ -205,7 +206,7 @@ impl Ledger {
         self.possible_extra_slots.extend(Some(lease.possible_extra_slots).filter(|&it| it > 0));
         let (claim, is_far, is_prolonged) = (lease.claim.clone(), lease.is_far, lease.is_prolonged);
         let entry = self.entries.entry(root).or_insert_with(|| {
-            Entry::new(commitment, self.tombstones.get(root).and_then(|it| it.is_valid))
+            Box::new(Entry::new(commitment, self.tombstones.get(root).and_then(|it| it.is_valid)))
         });
         entry.unsaved.extend((lease.on_disk != OnDisk::Synced).then_some(key));
         entry.leases.insert(key, Box::new(lease));

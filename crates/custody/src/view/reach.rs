@@ -28,11 +28,8 @@ fn should_link(epoch: &Epoch, one: PeerId, other: PeerId) -> bool {
     let (Some(a), Some(b)) = (epoch.lanes().seat(one), epoch.lanes().seat(other)) else {
         return false;
     };
-    let has_address = |peer| epoch.validator(peer).is_some_and(|it| it.address.is_some());
-    a.lane == b.lane
-        && one != other
-        && (a.core || b.core)
-        && (has_address(one) || has_address(other))
+    // Only a validator with an address is in a core.
+    a.lane == b.lane && one != other && (a.core || b.core)
 }
 
 impl Env<'_> {
@@ -59,7 +56,12 @@ impl Env<'_> {
                 by_lane.entry(epoch.lanes().lane_of(peer)).or_default().push((peer, linked));
             }
         }
+        let mut listed = IndexSet::EMPTY;
+        heard.iter().for_each(|linked| listed.add_all(linked));
         let is_named = |peer: PeerId| {
+            if !listed.contains(peer.0) {
+                return false;
+            }
             let lane = by_lane.get(&epoch.lanes().lane_of(peer)).into_iter().flatten();
             let (mut ayes, mut all) = (0, 0);
             for (_, linked) in lane.filter(|it| should_link(epoch, it.0, peer)) {

@@ -152,7 +152,11 @@ impl Probed {
             let early = self.early.get_mut(&peer).and_then(|early| early.remove(&announced.0));
             early.into_iter().for_each(|early| self.reach(announced.1.root(), early));
         }
-        if let Some(&Piece { alias, id: PieceId::Chunk(index), .. }) = packet.piece.as_ref()
+        packet.piece.iter().for_each(|piece| self.inspect_piece(peer, piece));
+    }
+
+    fn inspect_piece(&mut self, peer: PeerId, piece: &Piece) {
+        if let &Piece { alias, id: PieceId::Chunk(index), .. } = piece
             && !locked(&self.probe.reached).is_empty()
         {
             match self.aliases.get(&peer).into_iter().flatten().find(|it| it.0 == alias) {
@@ -167,7 +171,7 @@ impl Probed {
                 }
             }
         }
-        if let Some(is_good) = packet.piece.as_ref().and_then(|piece| self.check(peer, piece)) {
+        if let Some(is_good) = self.check(peer, piece) {
             let mut findings = locked(&self.probe.findings);
             let found = findings.entry(crate::naming::node_of(peer)).or_default();
             found.checked += 1;
@@ -197,14 +201,17 @@ impl Probed {
     }
 
     fn count(&mut self, packet: &Packet) {
-        self.probe.all_bytes.fetch_add(packet.wire_bytes() as u64, Relaxed);
+        let wire_bytes = packet.wire_bytes() as u64;
+        self.probe.all_bytes.fetch_add(wire_bytes, Relaxed);
         if !self.given.is_empty() {
             self.count_blob(packet);
         }
+        let named = packet.messages.iter().filter_map(|(_, it)| Some((it.block()?, it)));
+        let named = Vec::from_iter(named.filter(|_| !self.own.is_empty()));
         for (block, alias) in &mut self.own {
             let has_piece = packet.piece.as_ref().is_some_and(|piece| Some(piece.alias) == *alias);
             let mut is_named = has_piece;
-            for (_, message) in packet.messages.iter().filter(|(_, m)| m.block() == Some(*block)) {
+            for (_, message) in named.iter().filter(|it| it.0 == *block) {
                 if let Message::Announce(announced, _) = message {
                     alias.get_or_insert(*announced);
                 }
@@ -214,7 +221,7 @@ impl Probed {
                 let mut sent = locked(&self.probe.sent);
                 let sent = sent.entry(*block).or_default();
                 let bytes = if has_piece { &mut sent.piece_bytes } else { &mut sent.message_bytes };
-                *bytes += packet.wire_bytes() as u64;
+                *bytes += wire_bytes;
             }
         }
     }
@@ -290,7 +297,11 @@ impl Engine for Probed {
     }
 
     fn handle_run(&mut self, now: Time, peer: PeerId, run: Run) {
-        run.clone().into_packets().for_each(|packet| self.inspect(peer, &packet));
+        let mut piece = run.head();
+        for (id, chunk) in piece.id.and_following(run.chunks().len()).zip(run.chunks().iter()) {
+            (piece.id, piece.bytes) = (id, chunk.bytes().clone());
+            self.inspect_piece(peer, &piece);
+        }
         self.inner.handle_run(now, peer, run);
     }
 

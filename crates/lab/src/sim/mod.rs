@@ -51,7 +51,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use swell_protocol::{Engine, Slot, Tuning};
+use swell_protocol::{Engine, SignatureCache, Slot, Tuning};
 
 use crate::chain::Chain;
 use crate::finish::{Shown, finish};
@@ -204,6 +204,7 @@ impl Simulation {
 
     fn watch(self, watch: &mut dyn FnMut(world::Window)) -> History {
         let Self { plan, is_exact, wrapper, traced, is_diagnosed, cores } = self;
+        SignatureCache::turn_on();
         let last_named = Arc::new(AtomicU64::new(0));
         let stage = Stage {
             chain: Chain::known_until(&plan, &last_named),

@@ -10,8 +10,8 @@ use swell_protocol::custody::{DiskJob, DiskNews};
 use swell_protocol::signing::GrantNews;
 use swell_protocol::wire::grants::GrantFile;
 use swell_protocol::{
-    Claim, ClaimKey, DiskError, IndexSet, Input, LinkRates, PinRecord, PublicKey, Restored, Save,
-    Slot, Span, ToSave,
+    Claim, DiskError, IndexSet, Input, LinkRates, PinRecord, PublicKey, Restored, Save, Slot, Span,
+    ToSave,
 };
 
 use crate::plan::{DiskFault, DiskState};
@@ -22,8 +22,9 @@ const DAMAGED_ONE_IN: u32 = 7;
 #[derive(Clone)]
 struct Entry {
     commitment: Commitment,
+    /// In the order of their keys. Most entries have one, for which a map would take 3 kB.
     /// A claim has no age between its save and the next [`DiskJob::Age`].
-    claims: BTreeMap<ClaimKey, (Claim, Option<Duration>)>,
+    claims: Vec<(Claim, Option<Duration>)>,
     held: IndexSet,
     /// The source of the held chunks, once the whole block has been saved.
     whole: Option<Arc<Encoded>>,
@@ -42,7 +43,7 @@ impl Entry {
 
     fn restored(&self) -> DiskNews {
         let claims =
-            self.claims.values().map(|(claim, age)| (claim.clone(), age.unwrap_or_default()));
+            self.claims.iter().map(|(claim, age)| (claim.clone(), age.unwrap_or_default()));
         DiskNews::Restored(Box::new(Restored {
             commitment: self.commitment,
             claims: claims.collect(),
@@ -120,14 +121,14 @@ impl Sketch {
             DiskJob::Look => return Some(DiskNews::Looked),
             DiskJob::Delete(root, ended) => {
                 let entry = files.entries.get_mut(&root)?;
-                entry.claims.retain(|key, _| !ended.contains(key));
+                entry.claims.retain(|(claim, _)| !ended.contains(&claim.key()));
                 if entry.claims.is_empty() {
                     files.entries.remove(&root);
                     files.tombstones.push(root);
                 }
             }
             DiskJob::Age(more) => {
-                for (_, age) in files.entries.values_mut().flat_map(|it| it.claims.values_mut()) {
+                for (_, age) in files.entries.values_mut().flat_map(|it| &mut it.claims) {
                     *age = Some(age.map_or(Duration::ZERO, |age| age + more));
                 }
             }
@@ -162,12 +163,17 @@ impl Sketch {
     fn save(&mut self, Save { commitment, claims, chunks, .. }: Save) {
         let entry = self.files.entries.entry(commitment.root()).or_insert_with(|| Entry {
             commitment,
-            claims: BTreeMap::new(),
+            claims: Vec::with_capacity(1),
             held: IndexSet::default(),
             whole: None,
             loose: BTreeMap::new(),
         });
-        entry.claims.extend(claims.into_iter().map(|claim| (claim.key(), (claim, None))));
+        for claim in claims {
+            match entry.claims.binary_search_by_key(&claim.key(), |it| it.0.key()) {
+                Ok(at) => entry.claims[at] = (claim, None),
+                Err(at) => entry.claims.insert(at, (claim, None)),
+            }
+        }
         entry.held.add_all(&chunks.indexes());
         match chunks {
             ToSave::Pieces(pieces) => {

@@ -24,6 +24,8 @@ pub(super) struct Control {
     pub scale: usize,
     /// The messages that have their numbers.
     outgoing: VecDeque<(Message, Progress)>,
+    /// How many of them are waiting.
+    unsent: usize,
     background: VecDeque<Message>,
     /// What the messages in both queues take, beyond their places.
     queued_bytes: usize,
@@ -48,6 +50,7 @@ impl Control {
         Self {
             scale: 1,
             outgoing: VecDeque::new(),
+            unsent: 0,
             background: VecDeque::new(),
             queued_bytes: 0,
             ahead_of_pieces: 0,
@@ -69,7 +72,10 @@ impl Control {
             self.queued_bytes = queued_bytes;
             match message {
                 Message::Control(_) => self.background.push_back(message),
-                _ => self.outgoing.push_back((message, Progress::Waiting)),
+                _ => {
+                    self.outgoing.push_back((message, Progress::Waiting));
+                    self.unsent += 1;
+                }
             }
         }
         room
@@ -94,7 +100,13 @@ impl Control {
     }
 
     pub fn unsent(&self) -> usize {
-        self.outgoing.iter().filter(|(_, progress)| *progress == Progress::Waiting).count()
+        self.unsent
+    }
+
+    /// The waiting messages within the window, last first. The scan ends as soon as it has met all that wait.
+    fn waiting(&self) -> impl Iterator<Item = &Message> {
+        let numbered = self.outgoing.iter().take(self.window()).rev();
+        numbered.filter(|it| it.1 == Progress::Waiting).take(self.unsent).map(|it| &it.0)
     }
 
     pub fn queued_bytes(&self) -> usize {
@@ -103,20 +115,16 @@ impl Control {
 
     /// How many background messages may join the next packet. None joins one that a block may pay for.
     fn background_room(&self) -> usize {
-        let is_paid_for = |(message, progress): &(Message, Progress)| {
-            *progress == Progress::Waiting
-                && message.block().is_some()
-                && !matches!(message, Message::WatchRoot(_))
-        };
-        if self.background.is_empty() || self.outgoing.iter().take(self.window()).any(is_paid_for) {
+        let is_paid_for =
+            |it: &Message| it.block().is_some() && !matches!(it, Message::WatchRoot(_));
+        if self.background.is_empty() || self.waiting().any(is_paid_for) {
             return 0;
         }
         (BACKGROUND_WINDOW * self.scale).saturating_sub(self.outgoing.len())
     }
 
     pub fn has_waiting(&self) -> bool {
-        self.outgoing.iter().take(self.window()).any(|(_, progress)| *progress == Progress::Waiting)
-            || self.background_room() > 0
+        self.waiting().next().is_some() || self.background_room() > 0
     }
 
     /// The messages that [`fill`](Self::fill) would give, after a [`repeat`](Self::repeat) if `is_repeated`.
@@ -154,6 +162,7 @@ impl Control {
                 return messages;
             }
             *progress = Progress::InPacket(packet);
+            self.unsent -= 1;
         }
         for _ in 0..background_room {
             let Some(message) = self.background.pop_front_if(|it| add(self.outgoing.len(), it))
@@ -171,6 +180,7 @@ impl Control {
         for (_, progress) in self.outgoing.iter_mut().take(window) {
             if *progress == Progress::InPacket(packet) {
                 *progress = if arrived { Progress::Delivered } else { Progress::Waiting };
+                self.unsent += usize::from(!arrived);
             }
         }
         while let Some((message, _)) =
@@ -186,8 +196,9 @@ impl Control {
     pub fn repeat(&mut self) {
         let window = self.window();
         for (_, progress) in self.outgoing.iter_mut().take(window) {
-            if *progress != Progress::Delivered {
+            if let Progress::InPacket(_) = progress {
                 *progress = Progress::Waiting;
+                self.unsent += 1;
             }
         }
     }

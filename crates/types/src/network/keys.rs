@@ -6,6 +6,8 @@ use std::fmt;
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
+use super::SignatureCache;
+
 thread_local! {
     static WORK: Cell<SignatureWork> = Cell::default();
 }
@@ -82,7 +84,11 @@ impl SecretKey {
     /// Signs a statement, which must begin with its own domain.
     pub fn sign(&self, statement: &[u8]) -> Signature {
         WORK.with(|it| it.update(|it| SignatureWork { made: it.made.wrapping_add(1), ..it }));
-        Signature(self.0.sign(statement).to_bytes())
+        let signature = Signature(self.0.sign(statement).to_bytes());
+        if let Some(seen) = SignatureCache::entry(&self.public(), statement, &signature) {
+            seen.note_good();
+        }
+        signature
     }
 }
 
@@ -102,9 +108,15 @@ impl PublicKey {
     /// True if this key has signed the statement.
     pub fn signed(&self, statement: &[u8], signature: &Signature) -> bool {
         WORK.with(|it| it.update(|it| SignatureWork { checked: it.checked.wrapping_add(1), ..it }));
+        let seen = SignatureCache::entry(self, statement, signature);
+        if seen.as_ref().is_some_and(SignatureCache::is_good) {
+            return true;
+        }
         let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
-        VerifyingKey::from_bytes(&self.0)
-            .is_ok_and(|key| key.verify_strict(statement, &signature).is_ok())
+        let is_good = VerifyingKey::from_bytes(&self.0)
+            .is_ok_and(|key| key.verify_strict(statement, &signature).is_ok());
+        seen.filter(|_| is_good).inspect(SignatureCache::note_good);
+        is_good
     }
 }
 

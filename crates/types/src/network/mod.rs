@@ -10,6 +10,7 @@ mod lanes;
 mod roster;
 mod schedule;
 mod scope;
+mod signature_cache;
 
 pub use address::{BadAddress, check_address};
 pub(crate) use bls::ProvenKey;
@@ -23,6 +24,7 @@ pub use lanes::Seat;
 pub use roster::{BYTES_PER_MBIT, BadEntry, Roster, RosterError, Validator};
 pub use schedule::{Consecutive, Listed, ProposersPerSlot, Schedule, StakeWeighted, Told};
 pub use scope::{DialPolicy, Scope};
+pub use signature_cache::SignatureCache;
 
 #[cfg(test)]
 mod tests;

@@ -31,7 +31,12 @@ struct Index {
 
 impl Index {
     fn position(&self, serial: u64) -> usize {
-        self.serials.binary_search(&serial).expect("the indexes have only what is in the table")
+        // Transfers mostly leave oldest first, so all the later ones are usually still there.
+        let guess = self.serials.len().checked_sub((self.next_serial - serial) as usize + 1);
+        guess
+            .filter(|&at| self.serials[at] == serial)
+            .or_else(|| self.serials.binary_search(&serial).ok())
+            .expect("the indexes have only what is in the table")
     }
 
     fn of_root(&self, root: Root) -> impl Iterator<Item = usize> {
