@@ -112,6 +112,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Tests on a starved host](tests-on-a-starved-host.md).
 - [Scenarios near their limits](scenarios-near-their-limits.md), and what was done when their seeds failed.
 - [Emulated links](emulated-links.md), [the simulator](simulator.md), and [judging every reply](judging-every-reply.md) in it.
+- [A simulated CPU](a-simulated-cpu.md): charging nodes measured prices, and how well that predicts a collapse.
 - [Cheaper simulations](cheaper-simulations.md): what grew with the set, and the flat profile that is left.
 - [Comparing builds on paired seeds](comparing-builds.md), and [testing the connections between parts](testing-the-connections.md).
 - [A black-box conformance suite](conformance.md), and [checking the checks](checking-the-checks.md).
