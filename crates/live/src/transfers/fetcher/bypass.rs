@@ -118,8 +118,8 @@ struct Draw {
     heard_at: Time,
     /// When it began, or last cleared the bar.
     shown_at: Time,
-    /// Whether the proposer has fallen silent after its burst, and has gone on since.
-    has_resumed: bool,
+    /// How long the proposer's pauses have lasted since its burst.
+    paused_for: Duration,
 }
 
 impl Bypass {
@@ -145,15 +145,7 @@ impl Bypass {
     pub fn on_chunk(&mut self, now: Time, peer: PeerId) {
         let Some(draw) = self.draw.as_mut().filter(|draw| draw.proposer == peer) else { return };
         self.drawn += 1;
-        if draw.is_paused(now, SILENCE) {
-            (draw.has_resumed, draw.began_at, draw.count, draw.shown_at) =
-                (true, Some(now), 0, now);
-        }
-        draw.count += 1;
-        draw.heard_at = now;
-        if !draw.is_slow {
-            draw.time_burst(now);
-        }
+        draw.on_chunk(now);
     }
 
     /// On a slow link a burst is timed as it arrives. It loses proofs there, and chunks that wait for one are all checked at once.
@@ -166,9 +158,22 @@ impl Bypass {
 
 impl Draw {
     /// A proposer may serve a burst, and refuse the rest until it has heard that no holder will do. That says
-    /// nothing about the link, and nor does an outage. So it is waited for once, and the burst is not wasted.
-    fn is_paused(&self, now: Time, span: Duration) -> bool {
-        self.burst.is_none() && !self.has_resumed && now - self.heard_at >= span
+    /// nothing about the link, and nor does an outage. So pauses are waited out, up to [`MAX_WAIT`] in all.
+    fn is_paused(&self, now: Time) -> bool {
+        let silence = now - self.heard_at;
+        self.burst.is_none() && silence >= PERIOD && self.paused_for + silence < MAX_WAIT
+    }
+
+    fn on_chunk(&mut self, now: Time) {
+        if self.is_paused(now) {
+            self.paused_for += now - self.heard_at;
+            (self.began_at, self.count, self.shown_at) = (Some(now), 0, now);
+        }
+        self.count += 1;
+        self.heard_at = now;
+        if !self.is_slow {
+            self.time_burst(now);
+        }
     }
 
     fn time_burst(&mut self, now: Time) {
@@ -205,8 +210,7 @@ impl Draw {
                 (self.grant, self.shown_at) = ((gain * rate).min(most), now);
             }
         }
-        // A silence that has only begun counts too, or the draw would end before it had lasted.
-        now - self.shown_at < if self.is_paused(now, PERIOD) { MAX_WAIT } else { SILENCE + 2 * rtt }
+        self.is_paused(now) || now - self.shown_at < SILENCE + 2 * rtt
     }
 
     fn rate(&self) -> f64 {
@@ -315,7 +319,7 @@ impl Fetcher {
                     count: 0,
                     heard_at: now,
                     shown_at: now,
-                    has_resumed: false,
+                    paused_for: Duration::ZERO,
                 });
             }
         }
@@ -416,8 +420,8 @@ mod tests {
     use super::*;
     use crate::fixture::{START, ms};
 
-    /// How long a draw lasts whose burst has passed, if a few more chunks come until `last_ms`.
-    fn lasts(last_ms: u64) -> Duration {
+    /// How long a draw lasts whose burst has passed, if a chunk comes at each tick of 25 ms that `has_chunk`.
+    fn lasts(has_chunk: impl Fn(u64) -> bool) -> Duration {
         let mut draw = Draw {
             proposer: PeerId(1),
             bar: 300.0,
@@ -436,19 +440,27 @@ mod tests {
             count: 0,
             heard_at: START,
             shown_at: START,
-            has_resumed: false,
+            paused_for: Duration::ZERO,
         };
-        let mut times = (1..).map(|tick| ms(25 * tick));
-        let has_ended = |&after: &Duration| {
-            draw.heard_at = START + after.min(ms(last_ms));
-            !draw.review(START + after, ms(10), 2000.0)
+        let has_ended = |&at_ms: &u64| {
+            if has_chunk(at_ms) {
+                draw.on_chunk(START + ms(at_ms));
+            }
+            !draw.review(START + ms(at_ms), ms(10), 2000.0)
         };
-        times.find(has_ended).unwrap()
+        ms((25..).step_by(25).find(has_ended).unwrap())
     }
 
     #[test]
     fn a_draw_waits_out_a_silence_that_begins_just_after_its_burst_but_not_a_trickle() {
-        assert_eq!([0, 100].map(lasts), [MAX_WAIT; 2]);
-        assert!(lasts(10_000) < 2 * SILENCE);
+        assert_eq!(lasts(|_| false), MAX_WAIT);
+        assert_eq!(lasts(|at_ms| at_ms <= 100), MAX_WAIT + ms(100));
+        assert!(lasts(|_| true) < 2 * SILENCE);
+    }
+
+    #[test]
+    fn a_draw_is_judged_anew_after_each_outage_until_those_add_up_to_its_wait() {
+        assert!(lasts(|at_ms| !(100..500).contains(&at_ms)) >= ms(500) + SILENCE);
+        assert!((MAX_WAIT..MAX_WAIT + 2 * SILENCE).contains(&lasts(|at_ms| at_ms % 300 == 0)));
     }
 }
