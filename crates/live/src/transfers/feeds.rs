@@ -132,6 +132,8 @@ pub(super) struct Feeds {
     /// The chunks that a subscriber needs from this lane.
     expected: u32,
     is_live: bool,
+    /// True once every honest subscriber has had time to get the block, here or elsewhere.
+    is_overdue: bool,
     copy_rank: Rank,
     /// Of the chunks that are asked for, these go first.
     preferred: IndexSet,
@@ -158,6 +160,7 @@ impl Feeds {
             relay_limit: u32::MAX,
             expected: u32::MAX,
             is_live: false,
+            is_overdue: false,
             copy_rank: Rank::Mate,
             preferred: IndexSet::EMPTY,
             sent: IndexSet::EMPTY,

@@ -517,6 +517,9 @@ impl Memory {
             {
                 transfer.retire(cx);
             } else if transfer.is_live() {
+                if !is_overloaded {
+                    transfer.review_feeds(now);
+                }
                 // A proposer that was cut off goes on trying, since nobody else has its block.
                 let stay = match transfer.is_spreading() {
                     true => 2 * LIVE_GIVE_UP,

@@ -7,7 +7,8 @@
 //!
 //! A peer's downlink takes the transfers that have pieces for it in that order, so a stalled one holds up nothing.
 //! On the uplink each hop is due a little after the one that feeds it: see [`Rank`]. Among transfers of about one age the
-//! earlier hop therefore goes first, and in a backlog the earlier transfer.
+//! earlier hop therefore goes first, and in a backlog the earlier transfer. With no backlog, a block that is overdue is so
+//! only at a few peers or at leeches. Seeds, for which everybody waits, then pass it.
 //!
 //! A sender can order only what it sends itself. A receiver that has no room for later transfers names its
 //! [horizon](super::horizon).
@@ -25,6 +26,7 @@ pub(super) use self::picking::Scheduler;
 use super::quota::WIRE_COST;
 use super::transfer::Transfer;
 use super::{Env, Transfers};
+use crate::timing::OVERDUE;
 use crate::tunable::{millis, tunable};
 use crate::{Membership, Time, seconds};
 
@@ -114,6 +116,10 @@ impl Ticket {
         !self.debt.is_zero()
     }
 
+    pub fn through_at(self) -> Time {
+        self.through_at
+    }
+
     pub fn at(now: Time) -> Self {
         let debt = Duration::ZERO;
         Self { due_at: now, through_at: now, debt, is_oversized: false, is_backed: true }
@@ -126,6 +132,8 @@ pub(super) struct Order<'a> {
     pub now: Time,
     members: &'a Membership,
     counts_debts: bool,
+    /// True if live blocks come late here, or the network is overloaded.
+    has_backlog: bool,
     tuning: Tuning,
 }
 
@@ -133,10 +141,12 @@ impl Transfers {
     pub(super) fn order<'a>(&self, now: Time, env: &Env<'a>) -> Order<'a> {
         let (members, counts_debts) = (&env.peers.members, self.shares.counts_debts(now));
         let mut tuning = self.tuning.scheduler;
-        if env.overlays.is_overloaded(now) {
+        let is_overloaded = env.overlays.is_overloaded(now);
+        if is_overloaded {
             tuning.hop_ms = tuning.overloaded_hop_ms;
         }
-        Order { now, members, counts_debts, tuning }
+        let has_backlog = is_overloaded || !self.lag(env).is_zero();
+        Order { now, members, counts_debts, has_backlog, tuning }
     }
 }
 
@@ -150,6 +160,11 @@ impl Order<'_> {
     pub fn is_postponed(self, transfer: &Transfer) -> bool {
         self.counts_debts
             && transfer.ticket().is_some_and(|it| it.is_in_debt() && self.now < it.due_at + it.debt)
+    }
+
+    /// True if seeds with the first deadline pass every hop of a transfer that has the `earlier` one.
+    fn lets_seeds_pass(self, seeds: Deadline, earlier: Deadline) -> bool {
+        !self.has_backlog && seeds.0 <= self.now && self.now - earlier.0 > OVERDUE
     }
 
     pub fn deadline(self, transfer: &Transfer) -> Deadline {

@@ -5,6 +5,9 @@
 //! loss or never says stop only goes behind the others. Where too many want the block, a level begins
 //! at the peer's [priority](crate::Lanes::priority), which nobody can choose, so asking everybody wins
 //! nothing. The higher levels, and old blocks, get only what the uplink has to spare.
+//!
+//! A level only postpones a feed, and leeches can ask for more than any uplink carries. Their backlog would then
+//! fall due before every later block. So once a block is overdue, only its first level keeps a deadline.
 
 use super::{Feed, Feeds, Log, Tuning};
 use crate::PeerId;
@@ -89,7 +92,22 @@ impl Feeds {
         let counts = (feed.is_subscribed && hop == Some(Hop::Relay)) || self.takers() > self.room;
         let level = if counts { feed.priority } else { 0 } + portions * portion_levels as u32;
         let rank = if feed.takes_lane { Rank::Subscriber } else { Rank::Asker };
-        (if level < spare_level as u32 { rank } else { Rank::Spare }, level)
+        let spare_level = if self.is_overdue && counts { 1 } else { spare_level as u32 };
+        (if level < spare_level { rank } else { Rank::Spare }, level)
+    }
+
+    /// Every honest subscriber has had time to get the block.
+    pub fn on_overdue(&mut self) {
+        if !self.is_overdue {
+            let before = self.spare_feeds();
+            self.is_overdue = true;
+            self.is_reordered |= self.spare_feeds() > before;
+        }
+    }
+
+    fn spare_feeds(&self) -> usize {
+        let standings = self.scheduled_peers().filter_map(|peer| self.standing_of(peer));
+        standings.filter(|&(rank, _)| rank == Rank::Spare).count()
     }
 
     /// The rank and the level of a peer's feed, if that may have something to send.

@@ -283,7 +283,13 @@ impl Transfers {
         loop {
             let first = self.scheduler.agenda.ready().next();
             let seeding = self.scheduler.seeding.get(seeders_tried).copied();
-            if let Some(it) = seeding.filter(|it| first.is_none_or(|first| it.due <= first.1.due)) {
+            let goes_before = |it: &Seeding, place: Place| {
+                it.due <= place.due
+                    || (it.pace == Pace::Seed && order.lets_seeds_pass(it.due, place.deadline))
+            };
+            if let Some(it) =
+                seeding.filter(|it| first.is_none_or(|first| goes_before(it, first.1)))
+            {
                 seeders_tried += 1;
                 if it.ready_at <= cx.now && is_open(it.alias) && has_room(it.alias, it.pace) {
                     let transfer = self.memory.by_alias_mut(it.alias);

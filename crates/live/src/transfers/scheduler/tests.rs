@@ -1,12 +1,13 @@
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::picking::MAX_SLEEP;
+use super::picking::{CROWD, MAX_SLEEP};
 use super::*;
 use crate::egress::Pace;
 use crate::fixture::*;
 use crate::signal::Goal;
 use crate::transfers::tests::{OLD, Rig};
-use crate::wire::Hop;
+use crate::wire::{Hop, PieceId};
 use crate::{Header, PeerId, Slot};
 
 /// The bytes a second at which the slowest downlinks are taken to bring a block.
@@ -32,10 +33,15 @@ fn follows_lanes(rig: &Rig, header: Header) -> bool {
     rig.get(header).unwrap().fetcher().unwrap().follows_lanes()
 }
 
-/// The slots whose pieces go out, if each of these blocks is asked for one chunk by its own peer.
+/// The slots whose pieces go out, if each of these blocks is asked for less than a portion by its own peer.
 fn order(rig: &mut Rig, blocks: &[Sample]) -> Vec<Slot> {
+    order_up_to(rig, blocks, 24)
+}
+
+/// That order, if each peer asks for the other lanes' chunks below the index `end`.
+fn order_up_to(rig: &mut Rig, blocks: &[Sample], end: u32) -> Vec<Slot> {
     for (block, peer) in blocks.iter().zip(2..) {
-        rig.want(PeerId(peer), block.header, set(0..24).difference(&rig.own_lane(block)));
+        rig.want(PeerId(peer), block.header, set(0..end).difference(&rig.own_lane(block)));
     }
     let peers = Vec::from_iter(std::iter::from_fn(|| rig.next()).map(|next| next.peer));
     let mut slots = pick!(peers, peer => blocks[peer.index() - 2].header.slot);
@@ -69,6 +75,52 @@ fn a_block_keeps_its_place_however_long_it_has_waited() {
 }
 
 #[test]
+fn askers_that_pass_their_portions_get_the_rest_in_the_same_order_once_all_have_had_one() {
+    let mut rig = Rig::new();
+    let slots = [SLOT - 1, SLOT, SLOT - 2];
+    let blocks = slots.map(|slot| {
+        rig.world.wait(NANO);
+        rig.complete(slot)
+    });
+    assert_eq!(order_up_to(&mut rig, &blocks, 64), [slots, slots].concat());
+}
+
+#[test]
+fn a_feed_that_gets_only_what_is_spare_holds_up_no_later_block_of_its_peer() {
+    let mut rig = Rig::new();
+    let [earlier, later] = [SLOT - 1, SLOT].map(|slot| {
+        rig.world.wait(NANO);
+        rig.complete(slot)
+    });
+    let (leech, alias) = (rig.stranger, rig.get(earlier.header).unwrap().alias());
+    let feeds = rig.transfers.memory.by_alias_mut(alias).unwrap().feeds_mut();
+    assert!(feeds.open_guest(leech, 0));
+    (0..300).for_each(|_| feeds.on_lost(leech, PieceId::Chunk(0), Hop::Relay));
+    let unspared = rig.drain(Pace::Live).len();
+    assert!((1..300).contains(&unspared));
+    rig.want(leech, later.header, set(0..2));
+    assert_eq!(rig.drain(Pace::Live), [0, 1].map(|index| (leech, PieceId::Chunk(index))));
+    assert!(rig.drain(Pace::Scavenger).len() >= 300 - unspared);
+}
+
+#[test]
+fn in_a_crowd_of_leeches_that_ask_for_proofs_an_asker_for_unsent_chunks_is_favoured() {
+    let mut rig = Rig { world: World::linked(50), ..Rig::new() };
+    let (old, asker) = (Sample::new(OLD, 32), PeerId(2));
+    rig.fetch(old.header, Goal::Block);
+    rig.verdict(&old);
+    for leech in (10..).take(CROWD + 8).map(PeerId) {
+        rig.call(|transfers, cx, env| {
+            let named = env.catalog.get(old.id()).unwrap().named();
+            transfers.on_want(cx, leech, named, (&set(0..2), &set(0..64)), env)
+        });
+    }
+    rig.want(asker, old.header, set(0..32));
+    let picks = [(); 3].map(|()| rig.next().map(|next| (next.peer, next.piece.id)));
+    assert_eq!(picks, [0, 1, 2].map(|index| Some((asker, PieceId::Chunk(index)))));
+}
+
+#[test]
 fn a_block_passes_only_one_that_alone_would_make_it_late() {
     for (earlier_ms, ahead_ms, own_ms, passes) in [
         (1700.0, 0, 100.0, false),
@@ -89,17 +141,20 @@ fn a_block_passes_only_one_that_alone_would_make_it_late() {
 
 #[test]
 fn a_proposer_that_publishes_more_than_links_carry_queues_behind_itself() {
-    let mut rig = Rig::new();
-    let bytes = (1.2 * pace(&rig)) as u64;
-    rig.world.begin_slot(MY_SLOT + 100);
-    let flood = [MY_SLOT + 98, MY_SLOT + 99].map(|slot| header_by(PROPOSER, slot, bytes, 0));
-    flood.iter().for_each(|&header| _ = rig.announce(header));
-    rig.world.wait(ms(100));
-    let modest = Sample::new(MY_SLOT + 100, 32);
-    rig.publish(&modest);
-    let modest = modest.header;
-    assert!(place(&rig, flood[0]) < place(&rig, modest));
-    assert!(place(&rig, modest) < place(&rig, flood[1]));
+    // Two blocks of half a second leave the next one time, so it waits for both.
+    for (takes_s, is_passed) in [(0.5, false), (1.2, true)] {
+        let mut rig = Rig::new();
+        let bytes = (takes_s * pace(&rig)) as u64;
+        rig.world.begin_slot(MY_SLOT + 100);
+        let flood = [MY_SLOT + 98, MY_SLOT + 99].map(|slot| header_by(PROPOSER, slot, bytes, 0));
+        flood.iter().for_each(|&header| _ = rig.announce(header));
+        rig.world.wait(ms(100));
+        let modest = Sample::new(MY_SLOT + 100, 32);
+        rig.publish(&modest);
+        let modest = modest.header;
+        assert!(place(&rig, flood[0]) < place(&rig, modest));
+        assert_eq!(place(&rig, modest) < place(&rig, flood[1]), is_passed, "{takes_s} s");
+    }
 }
 
 #[test]
@@ -111,6 +166,35 @@ fn this_nodes_own_block_sends_one_seed_and_then_waits_for_an_earlier_one() {
         rig.publish(&Sample::new(slot, 32));
     }
     assert_eq!([(); 4].map(|()| rig.next().unwrap().piece.alias), [1, 2, 1, 1]);
+}
+
+#[test]
+fn with_no_backlog_seeds_pass_the_relays_of_an_overdue_block() {
+    let seeds_go_first = |waited| {
+        let mut rig = Rig::new();
+        rig.world.begin_slot(MY_SLOT + 99);
+        let earlier = rig.complete(MY_SLOT + 99);
+        rig.want(rig.stranger, earlier.header, rig.own_lane(&earlier));
+        rig.world.wait(waited);
+        rig.world.begin_slot(MY_SLOT + 100);
+        rig.publish(&Sample::new(MY_SLOT + 100, 32));
+        [(); 2].map(|()| rig.next().unwrap().piece.hop) == [Hop::Seed; 2]
+    };
+    assert_eq!([OVERDUE, OVERDUE + NANO].map(seeds_go_first), [false, true]);
+}
+
+#[test]
+fn a_subscriber_of_low_priority_gets_only_what_is_spare_once_a_block_is_overdue() {
+    let served_as_live = |waited| {
+        let mut rig = Rig::new();
+        let block = rig.complete(SLOT);
+        let feeds = rig.transfers.memory.get_mut(block.id()).unwrap().feeds_mut();
+        assert!(feeds.open_relay(PeerId(2), 0) && feeds.open_relay(PeerId(3), 1));
+        rig.drain(Pace::Seed);
+        rig.tick_after(waited);
+        BTreeSet::from_iter(rig.drain(Pace::Live).into_iter().map(|(peer, _)| peer.0))
+    };
+    assert_eq!([DEADLINE, OVERDUE].map(served_as_live), [[2, 3].into(), [2].into()]);
 }
 
 #[test]
@@ -161,7 +245,7 @@ fn a_peer_sleeps_while_its_grant_is_used_up_or_its_link_is_silent_and_holds_up_n
     let block = rig.complete(SLOT);
     rig.world.silence(silent);
     rig.world.grant(slow, 20);
-    rig.world.carry(slow, block.piece(crate::wire::PieceId::Chunk(0), Hop::Relay));
+    rig.world.carry(slow, block.piece(PieceId::Chunk(0), Hop::Relay));
     let ready_at = rig.world.peers.links.get(slow).unwrap().ready_at().unwrap();
     for peer in [silent, slow, other] {
         rig.want(peer, block.header, set(0..1));
@@ -226,10 +310,7 @@ fn a_block_that_waits_for_a_peers_grant_is_not_overtaken_by_a_later_one() {
         rig.want(rig.stranger, block.header, set(0..2));
     }
     rig.world.grant(rig.stranger, 20);
-    rig.world.carry(
-        rig.stranger,
-        Sample::new(SLOT, 32).piece(crate::wire::PieceId::Chunk(0), Hop::Relay),
-    );
+    rig.world.carry(rig.stranger, Sample::new(SLOT, 32).piece(PieceId::Chunk(0), Hop::Relay));
     assert!(rig.next().is_none());
     rig.world.wait(ms(200));
     assert_eq!([(); 4].map(|()| rig.next().unwrap().piece.alias), [1, 1, 2, 2]);

@@ -56,6 +56,15 @@ impl Transfer {
             && (DEADLINE..age + takes).contains(&env.peers.members.slot_duration())
     }
 
+    /// Tells the feeds once the block has been in for a whole deadline, both here and on the slowest links.
+    pub fn review_feeds(&mut self, now: Time) {
+        let is_in = self.held.has_verdict() && !self.is_own();
+        let in_at = self.ticket().filter(|_| is_in).map(|it| it.through_at().max(self.gained_at));
+        if in_at.is_some_and(|at| now - at > DEADLINE) {
+            self.feeds.on_overdue();
+        }
+    }
+
     /// A lane-mate that comes late is copied the seeds, unless the block is in the way: copies go before all
     /// relays. The mate then asks for what it lacks.
     pub fn on_link_up(&mut self, cx: &mut Cx, peer: PeerId, env: &Env) {
