@@ -90,6 +90,7 @@ impl Builder {
         transport.places = self.following.places(config.is_public);
         config.serves_strangers = transport.places.are_open();
         let mut addresses = list_epochs(in_use, slot, calendar, mailer.clone());
+        sets.mark_taken(&store, &addresses, slot);
         config.withdrawn_sets = sets.withdrawn(&addresses);
         addresses.upstreams = self.following.upstreams;
         addresses.brief(&mut transport);

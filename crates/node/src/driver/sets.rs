@@ -173,6 +173,14 @@ impl Sets {
         sets.into_values().collect()
     }
 
+    /// Marks the sets with which the node starts as taken, before it uses any. Without its mark, a set whose file is
+    /// deleted after a crash would not count as withdrawn. If the disk refuses, a later save writes the marks.
+    pub fn mark_taken(&self, store: &Store, book: &AddressBook, slot: Slot) {
+        if let Ok(save) = self.save(book.unexpired(), book.epochs(), slot) {
+            store.epochs().mark(&save.marks).ok();
+        }
+    }
+
     /// The withdrawn sets that this node does not have again.
     pub fn withdrawn(&self, book: &AddressBook) -> Vec<(Slot, u64)> {
         self.marks.withdrawn.iter().copied().filter(|&it| self.has_other(book, it)).collect()

@@ -38,6 +38,16 @@ async fn a_set_that_a_start_has_taken_is_not_withdrawn_by_the_next() {
     assert!(node.publish(7, block(1, 1000)).await.is_err(), "one that was removed publishes");
 }
 
+/// Peers hear of a withdrawal only if the mark is there, and the node may crash at any time after its start.
+#[tokio::test]
+async fn a_set_is_marked_as_taken_before_the_start_returns() {
+    let cluster = Cluster::new(1);
+    let set = Cluster::set(5, &cluster.validators);
+    let mark = format!("5.{:016x}.taken", set.clone().into_epoch(None).fingerprint());
+    let _node = start(&cluster, &[&set]);
+    assert!(cluster.data_dir(0).join(mark).exists());
+}
+
 #[tokio::test]
 async fn of_two_sets_for_one_slot_the_first_stays_and_the_node_signs_by_neither() {
     let cluster = Cluster::new(1);
