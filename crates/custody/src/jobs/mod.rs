@@ -137,7 +137,11 @@ impl Jobs {
                 && (job.listers.len() < MAX_LISTERS || job.need.header.is_none());
             if is_new {
                 job.listers.push(peer);
-                job.stalled = Duration::ZERO;
+                // After a fruitless turn, each comparison finds another lister. Were each to restart the patience,
+                // a block of which all peers have only a part would delay readiness by over half a minute.
+                if job.wait != Wait::Awaited || job.turns == 0 || job.need.header.is_none() {
+                    job.stalled = Duration::ZERO;
+                }
                 job.wake(now);
             }
             if is_awaited && (is_new || matches!(job.wait, Wait::Background | Wait::Offered(_))) {

@@ -315,6 +315,34 @@ fn a_node_with_no_block_tries_its_disk_again_after_a_failed_supply() {
     assert!(!net.custodian(0).holdings.writes().has_failed(net.now));
 }
 
+/// The whole block comes late, so the half-sent one's first turn ends before its patience does.
+#[test]
+fn further_listers_do_not_prolong_the_wait_for_a_half_sent_block() {
+    let mut net = Net::new(7, 0, by_default);
+    let (half_sent, whole) = (published(&mut net, 0..7), net.block(100));
+    for node in 0..7 {
+        net.stop(node);
+        net.nodes[node].disk.roots.get_mut(&half_sent).unwrap().0 = (0..3).into();
+    }
+    (0..6).for_each(|node| net.start(node));
+    net.advance(10);
+    net.publish(whole, 0..6);
+    net.advance(10);
+    net.run(60);
+    net.stop(5);
+    for node in &mut net.nodes {
+        (node.withholds, node.serves) = (true, [half_sent].into());
+    }
+    net.wipe(4);
+    net.start(6);
+    net.run(8);
+    net.nodes[1].serves.insert(whole);
+    net.run(8);
+    net.start(5);
+    assert!(net.run_until(6, |net| !net.custodian(4).status().refilling));
+    assert_eq!(net.custodian(4).unobtainable(), [half_sent]);
+}
+
 /// A peer that has listed the block may have the rest of it.
 #[test]
 #[should_panic(expected = "it waits for the lister")]
