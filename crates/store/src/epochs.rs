@@ -9,6 +9,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use swell_protocol::Slot;
@@ -81,11 +82,17 @@ pub struct Epochs {
     seal: Seal,
     /// The first slots of the sets that this process knows to be synced, with their names.
     synced: Mutex<BTreeSet<Slot>>,
+    writes: AtomicU64,
 }
 
 impl Epochs {
     pub(crate) fn new(disk: Arc<dyn Disk>, seal: Seal) -> Self {
-        Self { disk, seal, synced: Mutex::default() }
+        Self { disk, seal, synced: Mutex::default(), writes: AtomicU64::new(0) }
+    }
+
+    /// How many writes of sets this process has begun. They take turns, so the count stands still on a frozen disk.
+    pub fn writes(&self) -> u64 {
+        self.writes.load(Ordering::Relaxed)
     }
 
     /// Every set's description, oldest first, as far as the first that is damaged. It is an error if
@@ -246,6 +253,7 @@ impl Epochs {
     /// Sees that a file has this description, synced. The inner error says that it was left alone,
     /// because it `exists` and what the disk has of it could not be learnt.
     fn write(&self, name: &str, description: &[u8], exists: bool) -> io::Result<io::Result<()>> {
+        self.writes.fetch_add(1, Ordering::Relaxed);
         if exists {
             // After a sync that failed, what reads back right may be only in the page cache.
             let synced =

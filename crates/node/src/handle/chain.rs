@@ -66,7 +66,10 @@ impl Node {
         };
         // An earlier call may have failed or been cancelled, so this has its set too.
         let save = self.ask(move |driver| driver.set_validators(set, source, found)).await??;
-        let (outcome, save) = self.on_disk(&permit, |store| (save.write(store), save)).await?;
+        // The first save after a start syncs every set in use, and those may be hundreds.
+        let write = |store: &Store| (save.write(store), save);
+        let (outcome, save) =
+            self.on_disk_in_steps(&permit, |store| store.epochs().writes(), write).await?;
         let note = move |driver: &mut Driver| {
             driver.sets.on_saved(&save, &outcome);
             outcome

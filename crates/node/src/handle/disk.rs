@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use swell_store::Store;
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Node;
 use super::jobs::{Permit, permit, run_blocking};
@@ -17,6 +17,7 @@ use crate::shed::Shed;
 pub(crate) const DISK_PATIENCE: Duration = Duration::from_secs(10);
 /// A supply waits longer for one write. A busy disk can take 15 s over a sync, and a chain that is refused loses its vote.
 pub(super) const SUPPLY_PATIENCE: Duration = Duration::from_secs(18);
+const STEPS_COUNTED_EVERY: Duration = Duration::from_millis(500);
 
 impl Node {
     /// Runs `work` on a blocking thread, which keeps the permit until it is over.
@@ -25,9 +26,34 @@ impl Node {
         permit: &Permit,
         work: impl FnOnce(&Store) -> T + Send + 'static,
     ) -> Result<T, Error> {
+        self.on_disk_in_steps(permit, |_| 0, work).await
+    }
+
+    /// Runs `work` that may take many writes. Its patience begins afresh whenever the count of `steps` changes.
+    pub(super) async fn on_disk_in_steps<T: Send + 'static>(
+        &self,
+        permit: &Permit,
+        steps: fn(&Store) -> u64,
+        work: impl FnOnce(&Store) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let count = || self.0.store.upgrade().map(|store| steps(&store));
+        let stall = async {
+            let (mut counted, mut since) = (None, Instant::now());
+            while since.elapsed() < DISK_PATIENCE {
+                sleep(STEPS_COUNTED_EVERY).await;
+                let now = count();
+                if counted.replace(now).is_some_and(|before| before != now) {
+                    since = Instant::now();
+                }
+            }
+        };
         let store = self.0.store.clone();
         let job = run_blocking(permit, move || Some(work(&*store.upgrade()?)));
-        timeout(DISK_PATIENCE, job).await.map_err(|_| self.stalled())??.ok_or(Error::Stopped)
+        tokio::select! {
+            biased;
+            outcome = job => outcome?.ok_or(Error::Stopped),
+            () = stall => Err(self.stalled()),
+        }
     }
 
     /// Waits for a permit of this kind, and then for a read. Together they have [`DISK_PATIENCE`].

@@ -315,6 +315,43 @@ async fn the_disk_has_the_last_4096_sets_and_a_start_reads_few_of_them() {
     }
 }
 
+/// The syncs take over 10 s in all, which is as long as a call waits for a frozen disk.
+#[tokio::test]
+async fn a_slow_disk_that_syncs_many_sets_is_not_called_stalled() {
+    use swell_store::{Directory, Disk, File, Lock};
+
+    #[derive(Debug)]
+    struct Slow(Directory);
+
+    impl Disk for Slow {
+        fn lock(&self) -> std::io::Result<Lock> {
+            self.0.lock()
+        }
+        fn list(&self) -> std::io::Result<Vec<String>> {
+            self.0.list()
+        }
+        fn open(&self, name: &str) -> std::io::Result<Box<dyn File>> {
+            self.0.open(name)
+        }
+        fn create(&self, name: &str) -> std::io::Result<Box<dyn File>> {
+            self.0.create(name)
+        }
+        fn remove(&self, name: &str) -> std::io::Result<()> {
+            self.0.remove(name)
+        }
+        fn sync_names(&self) -> std::io::Result<()> {
+            std::thread::sleep(std::time::Duration::from_millis(800));
+            self.0.sync_names()
+        }
+    }
+
+    let cluster = Cluster::new(1);
+    write_sets(&cluster, 1..=15);
+    let disk = Slow(Directory::new(cluster.data_dir(0)).unwrap());
+    let node = cluster.builder(0).disk(std::sync::Arc::new(disk)).start().unwrap();
+    node.set_validators(Cluster::set(16, &cluster.validators)).await.unwrap();
+}
+
 /// Gives node 0's directory these sets, without a sync for each.
 fn write_sets(cluster: &Cluster, first_slots: std::ops::RangeInclusive<Slot>) {
     use swell_store::{Directory, Disk, File, Lock, Store};
