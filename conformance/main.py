@@ -20,15 +20,13 @@ import node_promises  # noqa: F401 - so does this
 import proposer_promises  # noqa: F401 - and this
 import stream_promises  # noqa: F401 - and this
 import tamper
-from network import PATIENCE_S, Network
+from network import Network
 from promises import PROMISES, delivery_times, p99, uploads
 from trials import TRIALS
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 # No trial should come near this. It turns a hang into a failure.
 TRIAL_LIMIT_S = 280
-# A half-sent block may delay the restart in each of this trial's eleven attacks.
-LONGER_LIMITS_S = {"signing_after_kills": TRIAL_LIMIT_S + 11 * PATIENCE_S}
 # These run after the rest, which are load enough for one machine.
 SECOND_BATCH = (
     "rounds",
@@ -44,7 +42,6 @@ SECOND_BATCH = (
 # These are there for the checks that depend on timing.
 FULL_ONLY = (
     "timed",
-    "signing_after_kills",
     "signing_by_clock",
     "outages",
     "live_damage",
@@ -68,8 +65,7 @@ def run_trial(name, options):
     async def run(work):
         net = Network(options.swell, options.out / name, work, f"{options.seed} {name}")
         try:
-            limit_s = LONGER_LIMITS_S.get(name, TRIAL_LIMIT_S)
-            await asyncio.wait_for(TRIALS[name](net, options.quick), limit_s)
+            await asyncio.wait_for(TRIALS[name](net, options.quick), TRIAL_LIMIT_S)
         finally:
             await net.close()
         net.note("end", load=os.getloadavg()[0])

@@ -14,7 +14,7 @@ from .items import chaos_with_items, items, items_at_once, timed_items
 from .overload import overload
 from .proposers import proposers
 from .rounds import late_followers, old_blocks, rounds, signing_in_rounds
-from .signing import signing, signing_after_kills, signing_by_clock
+from .signing import signing, signing_by_clock
 from .stake import uneven_stake, whale
 from .streams import streams
 
@@ -24,7 +24,6 @@ TRIALS = {
         timed,
         chaos,
         signing,
-        signing_after_kills,
         signing_by_clock,
         survivors,
         outages,

@@ -8,7 +8,7 @@ import time
 from promises import DOUBTED_SLOTS, SETTLED_S
 
 
-async def signing(net, quick, slot_ms=None, kills_first=False):
+async def signing(net, quick, slot_ms=None):
     """Every way that a client and an operator can think of to get two roots signed for a slot."""
     await net.create(12, slot_ms)
     if not net.clocked:
@@ -24,21 +24,17 @@ async def signing(net, quick, slot_ms=None, kills_first=False):
             firm += status != 503
             await asyncio.sleep(0.02 if status == 503 else seconds / 4)
 
-    async def kill_while_publishing():
-        """This can leave a header with no block, for which each later start waits."""
-        for delay_s in (0.002, 0.03) if quick else (0.002, 0.01, 0.03, 0.06):
-            slot, proposer = await net.next_slot()
-            first = net.background(net.publish(slot, os.urandom(2_000_000)))
-            await asyncio.sleep(delay_s)
-            await net.kill(proposer)
-            await first
-            await net.start(proposer)
-            await again(slot)
-
     slot, proposer = await net.next_slot()
     await asyncio.gather(*(net.publish(slot, os.urandom(200_000)) for _ in range(12)))
-    if kills_first:
-        await kill_while_publishing()
+
+    for delay_s in (0.002, 0.03) if quick else (0.002, 0.01, 0.03, 0.06):
+        slot, proposer = await net.next_slot()
+        first = net.background(net.publish(slot, os.urandom(2_000_000)))
+        await asyncio.sleep(delay_s)
+        await net.kill(proposer)
+        await first
+        await net.start(proposer)
+        await again(slot)
 
     for loss in (
         "nothing",
@@ -107,9 +103,6 @@ async def signing(net, quick, slot_ms=None, kills_first=False):
         await net.each(net.ready, net.nodes)
     if not net.clocked and not quick:
         await one_turn_is_skipped(net, proposer)
-    if not kills_first:
-        await kill_while_publishing()
-    await net.each(net.ready, net.nodes)
     await net.statuses()
 
 
@@ -127,8 +120,3 @@ async def one_turn_is_skipped(net, node):
 async def signing_by_clock(net, quick):
     """The same as `signing`, where slots follow the clock."""
     await signing(net, quick, slot_ms=4000)
-
-
-async def signing_after_kills(net, quick):
-    """The attacks of `signing`, beside the blocks that killed proposers have left half sent."""
-    await signing(net, quick, kills_first=True)
