@@ -98,7 +98,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 
 ## How we know
 
-- [Two failures in CI](two-failures-in-ci.md) that left no message.
+- [Two failures in CI](two-failures-in-ci.md) that left no message, and [the races of real nodes](races-of-real-nodes.md).
 - [A redesign that waits for its simulations](a-redesign-that-waits.md), and where it is kept.
 - [One rig and one checker](one-rig.md) for the tests on real processes.
 - [Faults under load, checked against each promise](faults-under-load.md).

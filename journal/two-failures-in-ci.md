@@ -13,7 +13,7 @@ A trial did not finish. The job ended 285 s after the build, and a trial's limit
 We guessed at that mode together with slow syncs, and made the job wait for the largest builds. That was wrong: it failed again, and this time we had the record.
 
 The trial began by killing a proposer 2 and 30 ms into a publish. On a busy machine that can leave a header whose block nobody has. Every later start then waited for that block: 11 to 14 s, as documented, but once 32 s and once 43 s, which we have not explained.
-No single wait broke its 60 s, but the eleven attacks that follow passed the trial's 280 s. Those two kills now come last, followed by the same wait for readiness. That alone would lose the attacks beside a half-sent block, so the trial `signing_after_kills` keeps the first order, with a minute more for each attack. Only the full suite runs it.
+No single wait broke its 60 s, but the eleven attacks that follow passed the trial's 280 s. Those two kills now come last, followed by the same wait for readiness. That alone would lose the attacks beside a half-sent block, so the trial `signing_after_kills` keeps the first order, with a minute more for each attack. [The long waits were then traced and mended](races-of-real-nodes.md#a-half-sent-block), and the first order is back.
 
 The wait itself is a cost that remains: one half-sent block delays each restart in the network until it expires.
 
