@@ -8,6 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::{PLAIN_COST, Seeder};
 use crate::PeerId;
 
+/// A blob is finished with this many times the chunks that most monitors lack, and one part in so many of k.
+const FINISHING_GAIN: u32 = 2;
+const FINISHING_PART: u32 = 16;
+
 /// Each part has one item for each validator at most.
 #[derive(Clone, Default)]
 pub(in crate::transfers) struct Findings {
@@ -55,6 +59,24 @@ impl Seeder {
     pub fn after_items(&mut self, left: f64, confirmed_bytes: f64) {
         self.is_lean = left < PLAIN_COST * self.layout.block_bytes() as f64;
         self.budget.after_items(left, confirmed_bytes);
+    }
+
+    pub fn is_lean(&self) -> bool {
+        self.is_lean
+    }
+
+    /// Seeds go on beyond their limit, if they `may` and most monitors still lack k chunks. Says whether they do.
+    /// A fast uplink would send all n chunks before any report came, and leave its block no allowance. So the limit
+    /// rises by what those monitors lack, with a margin for withholders.
+    pub fn finish(&mut self, may: bool) -> bool {
+        let (k, n) = (self.layout.k(), self.layout.n());
+        let lacking = k.saturating_sub(self.monitors.held_by_most());
+        self.is_stopped = !may || lacking == 0;
+        if !self.is_stopped && !std::mem::replace(&mut self.is_finishing, true) {
+            let more = FINISHING_GAIN * lacking + k / FINISHING_PART;
+            self.limit_to((self.placed() + more).max(self.limit).min(n));
+        }
+        !self.is_stopped
     }
 
     /// Whether it is still seeding, through an uplink that loses many of the seeds.

@@ -167,6 +167,8 @@ pub(super) struct Seeder {
     is_once: bool,
     /// Whether items have left too little of the allowance to send the block plainly.
     is_lean: bool,
+    /// Whether its limit has been raised to [finish](Self::finish) it.
+    is_finishing: bool,
 }
 
 #[derive(Default)]
@@ -240,6 +242,7 @@ impl Seeder {
             is_ending: false,
             is_once: false,
             is_lean: false,
+            is_finishing: false,
         };
         if is_short && label.is_block() && contacts.is_full_mesh() {
             seeder.budget.count_on_whole_set();
@@ -407,18 +410,6 @@ impl Seeder {
     /// Liars can ask for this, and can be two thirds of a majority.
     pub fn end_when_held(&mut self) {
         self.is_ending = true;
-    }
-
-    pub fn is_lean(&self) -> bool {
-        self.is_lean
-    }
-
-    /// Seeds go on, whatever their limit, if they `may` and most monitors still lack k chunks. Says
-    /// whether they do.
-    pub fn finish(&mut self, may: bool) -> bool {
-        self.is_stopped = !may || self.monitors.most_hold(self.layout.k());
-        self.limit_to(self.layout.n());
-        !self.is_stopped
     }
 
     fn group_of(&self, id: PieceId) -> u32 {

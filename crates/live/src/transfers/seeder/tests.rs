@@ -540,3 +540,19 @@ fn a_transfer_that_is_to_end_goes_on_while_a_monitor_reports_fewer_than_k_chunks
         assert_eq!(rig.seeder.has_work(), has_work);
     }
 }
+
+#[test]
+fn a_blob_that_is_a_little_short_is_finished_with_a_little_more() {
+    let mut rig = Rig { confirms: true, ..Rig::new() };
+    rig.seeder.limit_to(K as u32);
+    assert_eq!(chunks(&rig.send(2 * K)).len(), K);
+    rig.seeder.monitors = Monitors::new(2 * K as u32);
+    rig.seeder.monitors.hear(PROPOSER, &set(0..K as u32 - 20), |_| true);
+    rig.seeder.stop();
+    rig.confirms = false;
+    assert!(rig.seeder.finish(true));
+    assert!((2 * 20..K / 4).contains(&chunks(&rig.send(K)).len()));
+    assert!(rig.seeder.finish(true) && rig.send(K).is_empty());
+    rig.report(&[PROPOSER], &[]);
+    assert!(!rig.seeder.finish(true));
+}
