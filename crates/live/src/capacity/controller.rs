@@ -271,8 +271,9 @@ impl Controller {
         }
     }
 
-    /// Begins a startup that offers this rate, if the estimate is lower.
+    /// This node's own block begins a startup that offers this rate, if the estimate is lower.
     pub fn open_at(&mut self, rate: f64) {
+        self.sharing.on_proposing();
         if self.rate < rate.min(self.ceiling) {
             self.rate = rate / STARTUP_GAIN;
             (self.state, self.confidence) = (State::Startup { best: 0.0 }, Confidence::AtLeast);
@@ -502,7 +503,9 @@ impl Controller {
             }
             (Confirm { train }, TrainFilled { rate, is_policer }) => {
                 self.is_policed = is_policer && train > GROWTH * confirm_gain * rate;
-                (STEADY, rate.max(floor))
+                // Blocks beside the train can overfill the queue so far that the helpers' loss understates the link's.
+                let most = if rate > GROWTH * train { train } else { rate };
+                (STEADY, most.max(floor))
             }
             (_, TrainFilled { rate, .. }) if self.sharing.is_shared() => (STEADY, rate.max(floor)),
             (_, TrainFilled { rate, .. }) if rate < AGREEMENT * floor => (STEADY, floor),

@@ -48,7 +48,10 @@ const BOOST_FALL: f64 = 0.9;
 const MAX_LOAD: f64 = 1.08;
 /// A link that brings this share of its rate through a standing queue is full.
 const FULL_LOAD: f64 = 0.95;
+/// A link that brings less than this share of its rate has not made the queue that its packets meet.
+const BUSY_LOAD: f64 = 0.75;
 /// A router that drops packets at under this many times the wanted queue cannot keep that queue and a boost's bursts.
+/// Grants then aim at half of what it holds.
 const AMPLE_FILL: f64 = 1.5;
 /// A path is held to this many times what it delivered, and the limit grows by that in each period.
 const PATH_GAIN: f64 = 1.15;
@@ -99,10 +102,10 @@ pub(super) struct Grants {
     level: f64,
     /// How many times the level is raised for peers that flow, because others are dry.
     boost: f64,
-    /// True if the router has ever overflowed with a short queue.
-    is_shallow: bool,
-    /// The longest queue of the present flow, as a multiple of the wanted one.
-    most_fill: f64,
+    /// The longest queue that the router holds, if it has ever overflowed with a short one.
+    depth: Option<Duration>,
+    /// The longest queue of the present flow.
+    longest_queue: Duration,
     /// When the step began, and all the bytes that had arrived by then.
     mark: (Time, u64),
     /// The latest delay on each path, in this step.
@@ -124,8 +127,8 @@ impl Grants {
             debts: FxHashMap::default(),
             level: tuning.first_level,
             boost: 1.0,
-            is_shallow: false,
-            most_fill: 0.0,
+            depth: None,
+            longest_queue: Duration::ZERO,
             mark: (Time::ZERO, 0),
             delays: BTreeMap::new(),
             queue: Duration::ZERO,
@@ -277,12 +280,16 @@ impl Grants {
             let is_full = self.queue > STANDING_QUEUE || is_dropping;
             *reach = if is_full { 0.0 } else { STARTUP_GAIN * load * rate };
         }
-        let fill = self.queue.div_duration_f64(millis(self.tuning.down_queue_ms));
+        let wanted = millis(self.tuning.down_queue_ms);
         let has_queue = self.queue > STANDING_QUEUE;
-        self.most_fill = queue.map_or(0.0, |_| self.most_fill.max(fill));
-        self.is_shallow |= is_dropping && has_queue && self.most_fill < AMPLE_FILL;
-        // A shallow router never shows the wanted queue, so the boost would rise until it drops packets.
-        let is_full = fill >= 1.0 || (self.is_shallow && has_queue && load > FULL_LOAD);
+        self.longest_queue = queue.map_or(Duration::ZERO, |it| it.max(self.longest_queue));
+        if is_dropping && has_queue && self.longest_queue < wanted.mul_f64(AMPLE_FILL) {
+            self.depth = self.depth.max(Some(self.longest_queue));
+        }
+        // A shallow router never shows the wanted queue, so the level and the boost would stay high while it drops packets.
+        let depth = self.depth.filter(|_| load > BUSY_LOAD);
+        let fill = self.queue.div_duration_f64(depth.map_or(wanted, |depth| depth / 2));
+        let is_full = fill >= 1.0 || (self.depth.is_some() && has_queue && load > FULL_LOAD);
         let has_room = queue.is_some() && !is_full && !is_dropping && load < MAX_LOAD;
         let step = if has_room { BOOST_RISE } else { BOOST_FALL };
         self.boost = (self.boost * step).clamp(1.0, MAX_BOOST);

@@ -11,11 +11,16 @@ use super::judge::MIN_QUEUE;
 
 /// The verdict changes after this many periods in a row speak against it.
 const PERIODS: u32 = 8;
+/// Delays are counted from their lowest, so TCP's queue seems empty for seconds after each of its losses.
+/// It is back within this many periods.
+const LULL_PERIODS: u32 = 40;
 
 #[derive(Default)]
 pub(super) struct Sharing {
     is_shared: bool,
     periods_against: u32,
+    /// For how many more periods the flow that seems to have gone may only be in a lull.
+    lull_periods: u32,
 }
 
 impl Sharing {
@@ -25,11 +30,19 @@ impl Sharing {
 
     /// A train has found the link full, and a faster one has delivered more.
     pub fn on_elastic(&mut self) {
-        *self = Self { is_shared: true, periods_against: 0 };
+        *self = Self { is_shared: true, ..Self::default() };
+    }
+
+    /// This node's own block begins. Everybody waits for it, so a flow that may be in a lull counts as present.
+    pub fn on_proposing(&mut self) {
+        if self.lull_periods > 0 {
+            self.on_elastic();
+        }
     }
 
     /// Takes in the queue of a period, and whether blocks or trains could have made it.
     pub fn end_period(&mut self, queue: Duration, is_busy: bool) {
+        self.lull_periods = self.lull_periods.saturating_sub(1);
         let is_against = match self.is_shared {
             true => queue < MIN_QUEUE,
             false if is_busy && queue > STANDING_QUEUE => return,
@@ -37,7 +50,8 @@ impl Sharing {
         };
         self.periods_against = if is_against { self.periods_against + 1 } else { 0 };
         if self.periods_against >= PERIODS {
-            *self = Self { is_shared: !self.is_shared, periods_against: 0 };
+            let lull_periods = if self.is_shared { LULL_PERIODS } else { 0 };
+            *self = Self { is_shared: !self.is_shared, periods_against: 0, lull_periods };
             tracing::debug!(self.is_shared, "another flow has come or gone");
         }
     }
@@ -46,6 +60,18 @@ impl Sharing {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_proposer_takes_only_a_short_absence_for_a_lull() {
+        for (periods, is_shared) in [(LULL_PERIODS - 1, true), (LULL_PERIODS, false)] {
+            let mut sharing = Sharing::default();
+            sharing.on_elastic();
+            (0..PERIODS + periods).for_each(|_| sharing.end_period(Duration::ZERO, false));
+            assert!(!sharing.is_shared());
+            sharing.on_proposing();
+            assert_eq!(sharing.is_shared(), is_shared);
+        }
+    }
 
     #[test]
     fn only_a_queue_that_stands_between_blocks_is_another_flows_and_only_until_it_drains() {

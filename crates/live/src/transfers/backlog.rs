@@ -86,6 +86,11 @@ impl Transfers {
         self.delays.least().saturating_sub(usual_delay(env))
     }
 
+    /// The lag that the blocks under way suggest. It shows a backlog sooner, but a liar's blocks can feign it.
+    pub(super) fn suspected_lag(&self, env: &Env) -> Duration {
+        self.lag(env).max(self.delays.suspected.saturating_sub(usual_delay(env)))
+    }
+
     /// Works out how long live blocks have been queued. A queue keeps the link busy, or its oldest block moving.
     /// Otherwise the blocks are starved, and the timers that repair them must not wait.
     pub(super) fn review_delays(&mut self, now: Time, env: &Env) {
@@ -143,7 +148,7 @@ impl Transfers {
             .min(env.overlays.of(env.peers.members.current_epoch()).contacts().cost().mean_uplink);
         let rate = bounded(WIRE_COST * self.delays.goodput, LEAST_GOODPUT * rate, rate);
         let needs = seconds(bytes / rate.max(1.0));
-        let lag = self.lag(env).max(self.delays.suspected.saturating_sub(usual_delay(env)));
+        let lag = self.suspected_lag(env);
         // Providers may be further behind than this link is, which shows in the delay.
         let backlog = needs.saturating_sub(usual_delay(env));
         backlog.max(lag.min(needs.max(GROWTH * backlog))).min(GROWTH * lag)

@@ -10,10 +10,11 @@ use std::time::Duration;
 use swell_codec::Root;
 
 use super::Transfers;
-use super::downlink::Room;
+use super::downlink::{Room, wire_cost};
 use super::env::Env;
 use super::fetcher::Fetcher;
 use super::line::is_old_fetch;
+use super::quota::WIRE_COST;
 use super::scheduler::{DEADLINE, pace, time_at};
 use super::transfer::Transfer;
 use crate::Time;
@@ -171,7 +172,11 @@ impl Transfers {
         let offered = self.load.load(now, slot, self.tuning.quota) * pace(env) / downlink;
         let mean = self.delivered.mean(now, slot, self.tuning.quota);
         let load = offered.max(mean).max(self.delivered_load(now, env));
+        // Loads are counted at the wire cost of long blocks, and the proofs of short ones take more.
+        let live = self.memory.iter().filter(|it| it.is_timed());
+        let cost = live.map(|it| wire_cost(it.held().layout())).reduce(f64::min);
+        let load = load * cost.map_or(1.0, |cost| (cost / WIRE_COST).max(1.0));
         let needed = load * slot.div_duration_f64(SLOT_TIME).max(1.0);
-        if self.lag(env).is_zero() { (FULL - needed) * downlink } else { 0.0 }
+        if self.suspected_lag(env).is_zero() { (FULL - needed) * downlink } else { 0.0 }
     }
 }

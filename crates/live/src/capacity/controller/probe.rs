@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::{AGREEMENT, Controller, Event, GROWTH, ROUTINE_GAIN, STARTUP_GAIN, State};
+use crate::capacity::Direction;
 use crate::capacity::cut::{Cut, Ground};
 use crate::capacity::meter::{LossCounts, Reading};
 use crate::capacity::plateau::{Plateau, Verdict};
@@ -109,7 +110,13 @@ impl Controller {
         let is_shared = self.sharing.is_shared();
         let is_idle = load < finding.least / 2.0;
         let span = is_idle.then_some(span);
-        let verdict = probe.plateau.review((&reading, &finding), span, is_startup, is_shared);
+        // The queues of a downlink's helpers may spare the reference paths, and would pass for a hidden overload.
+        let queue = match self.direction {
+            Direction::Up => reading.queue,
+            Direction::Down => reading.queue.max(reading.median_queue),
+        };
+        let seen = Reading { queue, ..reading };
+        let verdict = probe.plateau.review((&seen, &finding), span, is_startup, is_shared);
         match verdict {
             Verdict::Stands => {}
             Verdict::Open { offered } => probe.head_start = offered,

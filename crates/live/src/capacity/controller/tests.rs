@@ -38,6 +38,18 @@ fn lucky_reference_paths_do_not_overturn_a_measured_rate() {
 }
 
 #[test]
+fn queues_in_front_of_the_helpers_do_not_end_a_downlinks_startup() {
+    let mut controller = Controller::new(Tuning::default(), Direction::Down, None, None);
+    controller.begin_probe();
+    for _ in 0..3 {
+        let offered = controller.train().unwrap().0;
+        let passed = reading(offered, 100.0, 0.0).map(|it| Reading { median_queue: SPAN, ..it });
+        controller.on_train(passed, SPAN, false);
+        assert_eq!(controller.state(), Startup { best: offered });
+    }
+}
+
+#[test]
 fn after_a_burst_a_startup_doubles_only_if_traffic_exceeds_it_or_the_network_is_local() {
     let gain = |burst: f64, carried: f64, is_local| {
         let mut controller = controller(Direction::Up, Startup { best: RATE });
@@ -78,6 +90,7 @@ fn each_event_leads_to_the_state_and_the_rate_of_the_specification() {
         (startup(0.4), Overloaded(0.5 * RATE), STEADY, 0.5),
         (startup(1.0), Overloaded(1.5 * RATE), STEADY, 1.5),
         (confirm(1.0), filled(0.7), STEADY, 0.7),
+        (confirm(1.0), filled(1.5), STEADY, Tuning::default().confirm_gain),
         (confirm(1.0), TrainPassed(1.15 * RATE), startup(1.15), 1.15),
         (confirm(1.0), TrainPassed(0.9 * RATE), STEADY, 1.0),
         (STEADY, TrainPassed(1.4 * RATE), startup(1.4), 1.4),

@@ -204,6 +204,15 @@ fn a_full_link_gets_no_boost_once_its_router_has_overflowed_with_less_than_the_w
 }
 
 #[test]
+fn grants_aim_at_half_of_the_queue_that_a_shallow_router_holds() {
+    let (mut link, depth) = (Downlink::new(), target().mul_f64(0.8));
+    link.grants.on_piece(PEER, depth);
+    link.pass(STEP, 1.0, true);
+    assert_near(link.hold(1.0, depth / 2), 1.0);
+    assert!(link.hold(1.0, depth) < 1.0);
+}
+
+#[test]
 fn only_a_path_that_fares_much_worse_than_the_others_is_held_to_what_it_delivered() {
     let free = PROPOSER_SHARE * first_level();
     // The others deliver half of their packets.
