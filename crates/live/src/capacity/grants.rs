@@ -25,7 +25,7 @@ use super::meter::{Meter, median};
 use super::{PERIOD, STANDING_QUEUE, Tuning};
 use crate::signal::Demand;
 use crate::tunable::millis;
-use crate::{PeerId, Time};
+use crate::{PeerId, Time, scaled};
 
 /// How often the level is reconsidered.
 const STEP: Duration = Duration::from_millis(50);
@@ -283,7 +283,7 @@ impl Grants {
         let wanted = millis(self.tuning.down_queue_ms);
         let has_queue = self.queue > STANDING_QUEUE;
         self.longest_queue = queue.map_or(Duration::ZERO, |it| it.max(self.longest_queue));
-        if is_dropping && has_queue && self.longest_queue < wanted.mul_f64(AMPLE_FILL) {
+        if is_dropping && has_queue && self.longest_queue < scaled(wanted, AMPLE_FILL) {
             self.depth = self.depth.max(Some(self.longest_queue));
         }
         // A shallow router never shows the wanted queue, so the level and the boost would stay high while it drops packets.
