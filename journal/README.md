@@ -88,6 +88,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [The stages of a block](stages-of-a-block.md): upload, coding, saving and download, each beside its floor.
 - [The bypass](the-bypass.md): bursts that travel beside QUIC, a rebuild that begins early, and the waits of a fast local network.
 - [Cache misses and lone packets](cache-misses-and-lone-packets.md): the last local gains in CPU and memory, and what bounds the rest.
+- [One node among 150 peers](one-node-among-150.md): played peers that can load a real node, and its capacity.
 - [Few and cheap turns](few-and-cheap-turns.md): why sending whole groups saves no CPU, what does, and two faults of the transport.
 - [Real nodes beside 02005d91](real-nodes-beside-02005d91.md): every run on one machine, and a saturated host.
 - [The figures of wire version 2](figures-of-wire-version-2.md), from before the live path was rebuilt.

@@ -51,3 +51,21 @@ The aim was to halve the time and the memory of `proposers/everybody`. **It was 
 
 The lab is 10 to 15% of a profile, and invariants are under 1%, or 5% in long idle runs. The release's program was no faster than CI's build, while an incremental build is 35% slower.
 What could still be shared in `everybody` is the hashing of runs of pinned chunks (7%) and the checks of equal signatures (about 7%).
+
+## A third attempt
+
+**The target is missed again.** Beside 9ef0a9f2, on one thread of a busy host, all of `everybody` took 260 CPU-seconds against 281, and 2.40 GB against 2.97. That is one run of each, and includes all other changes since.
+The changes below took three of its slots from 35.9 to 32.6 s, with the same history. They were not timed one by one, so each share is the most that its change can have gained.
+
+| change | share before |
+|---|--:|
+| The nodes of a simulation share a cache of good signatures | 4.8% of the time |
+| A transfer's position is guessed from its serial number before it is searched for | 1.8% |
+| A link counts its unsent messages, and does not scan for them | 1.7% |
+| The lab's probe reads a run in place, and names each message's block once | about 2% |
+| A validator that no list names is not weighed lane by lane | 2.5% of CI's simulations |
+| The model of the store keeps an entry's claims in a list, where a map's smallest node took 3 kB | 7% of the memory |
+| The ledger boxes its entries | 4% of the memory, of which half can be saved |
+
+No function has over 2.5% of the time, but for checking signatures. The invariants are 8.5% of CI's simulations. The pinned blocks are about 0.9 GB of `everybody`.
+An incremental build took 36.8 s for those three slots and a whole one 35.3 s, some minutes apart. So the 35% above does not always hold.

@@ -50,6 +50,7 @@
 #![warn(unnameable_types)]
 
 pub mod advertise;
+mod bare_transport;
 mod builder;
 mod clock;
 pub mod config;
@@ -135,6 +136,8 @@ pub mod hooks {
 }
 
 // These, `items` and `turn` are for the lab and the command line, and may change in any release.
+#[doc(hidden)]
+pub use bare_transport::BareTransport;
 #[doc(hidden)]
 pub use driver::CpuMeter;
 #[doc(hidden)]
