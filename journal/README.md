@@ -37,7 +37,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Short blocks under load](short-blocks-under-load.md): near entries, substitutes, and where the last pairs lose their time.
 - [Overload](overload.md): a healed partition, a burst, refusals and a colluding third.
 - [Late blocks under load, traced](late-blocks-under-load.md): starvation, lone holders, returning nodes and earlier refusals.
-- [Earliest deadline first](earliest-deadline-first.md): one order for all transfers, debts, and a downlink that is too slow.
+- [Earliest deadline first](earliest-deadline-first.md): one order for all transfers, debts, and a downlink that is too slow. [Leeches and deadlines](leeches-and-deadlines.md).
 - [Strict order in an overload](strict-order-in-an-overload.md), and [a fast chain among twelve](a-fast-chain-among-twelve.md).
 - [What quotas do not replace](what-quotas-do-not-replace.md): nine mechanisms, each removed by itself.
 - [Grants and congestion](grants-and-congestion.md), and [sharing a link with TCP](sharing-with-tcp.md).
@@ -102,7 +102,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 ## How we know
 
 - [Two failures in CI](two-failures-in-ci.md) that left no message, and [the races of real nodes](races-of-real-nodes.md).
-- [A redesign that waits for its simulations](a-redesign-that-waits.md), and where it is kept.
+- [A redesign that waited for its simulations](a-redesign-that-waits.md), and what they found.
 - [One rig and one checker](one-rig.md) for the tests on real processes.
 - [Faults under load, checked against each promise](faults-under-load.md).
 - [The tests that changed with wire version 5](changed-tests-of-wire-5.md): a verdict on each, and which got weaker.

@@ -1,11 +1,7 @@
-# A redesign that waits for its simulations
+# A redesign that waited for its simulations
 
-Three changes to the live path were built side by side: transfers by deadline, capacity apart from pace, and earned uplinks. Each changes what validators send, and so draws every fixed-seed simulation anew.
-They were joined on a branch, which does not pass CI yet. A merge that changes no file keeps that branch in the history.
-
-    merge=$(git log --merges -1 --format=%H --grep='Keep the live path.s redesign in the history')
-    git show $merge^2:journal/capacity-and-pace.md    # also earliest-deadline-first.md, earned-uplinks.md, cheaper-simulations.md
-    git revert --no-commit -m 2 $merge                # brings all of it into the working tree
+Three changes to the live path were built side by side: [transfers by deadline](earliest-deadline-first.md), [capacity apart from pace](capacity-and-pace.md), and [earned uplinks](earned-uplinks.md).
+Each changes what validators send, and so draws every fixed-seed simulation anew. Joined, they failed five simulations, and most of the costly ones had not been run. So they stayed on a branch until a full run had been made, and its failures mended.
 
 ## What it gains
 
@@ -20,19 +16,35 @@ Most figures are of one to three runs, and some are of one change before the thr
 | a sudden 20% loss on real links, the median | 4.5 | 0.83 |
 | a real downlink that carries 80% of the load: blocks of 120 | 35 | 86 |
 
-## What fails on it
+## What the full run found
 
-| test | what is known |
+Of the simulations that CI requires, nine failed at `c21ac7ee`. Two expected failures passed. No limit, workload or seed of a required test was changed.
+
+| test | cause |
 |---|---|
-| `attacks/found-unasked-relays` | one block takes 4.3 s; untraced |
-| `live_blocks_are_on_time_while_a_healed_partition_catches_up` | 2.49 s against 2. It passes with the deadlines alone. The new estimator raises the calm median on 2 Mbps from 0.86 to 0.95 s |
-| `faults/jitter-reorders-a-burst` | probably M38's cause. M38's own scenario now passes |
-| `links/slow-links-among-eight` | 2.64 s against 2.55. It failed on 13 other seeds of 20 before. N-audit9, its twin, now passes |
-| `links/no-fast-links` | 1.50 s against 1.45 at 6eac706d, from the deadlines |
+| `attacks/found-unasked-relays`, `attacks/lane-eclipse`, `a_colluding_third_neither_…` | [Leeches' feeds passed later blocks](leeches-and-deadlines.md#a-deadline-is-no-priority). It was a fault of the design, and lost a block |
+| `attacks/late-on-items` | [One blob spent its block's allowance](leeches-and-deadlines.md#a-blob-that-was-31-chunks-short) |
+| `faults/jitter-reorders-a-burst` | [An outage ended a draw on the proposer](leeches-and-deadlines.md#an-outage-of-474-ms) |
+| `links/beside-tcp`, `links/slow-links-among-eight`, `emptied_nodes_measure_…`, `live_blocks_are_on_time_while_…` | [The estimates and the grants](capacity-and-pace.md) |
 
-About 60 of the 72 costly scenarios, 35 of the 47 long simulations and all four of 1,000 validators have not been run on it. No full run was made after its last commits.
+`links/no-fast-links` had failed on an earlier build, with 1.50 s against 1.45. It takes 1.26, and nothing was done for it.
+
+## What is not built
+
+The last resort of a live block is still a timer. Every live block still has a fetcher, and `limit.rs`, `room.rs` and `horizon.rs` remain. Each of those changes would have drawn all runs anew, with no time for another full one.
+So these targets are still missed, on one run each:
+
+| | measured | must |
+|---|--:|--:|
+| eight proposers every 50 ms and a crash: the p99, and the slowest pair | 0.38; 1.44 | 0.30; 0.75 |
+| four uneven proposers, likewise | 1.47; 2.43 | 1.3; 2.1 |
+| after a brown-out, the slowest pair | 6.7 | 5.5 |
+
+A giant among small blocks (1.92 s) and restarts on busy links (9.1 s to catch up) met theirs on the default seed, and have missed them on others.
 
 ## What we got wrong
 
 All the simulations cost 540 CPU-minutes, and the quick ones 35. Each change was first checked alone against the quick ones, which took ten minutes a time, and the joining made those results void.
-The costly ones, which have the attacks, were begun too late to mend what they found. Join such changes first, and run the costly simulations on the result at once.
+The costly ones have the attacks, and only they showed the worst fault. Join such changes first, and run the costly simulations on the result at once.
+
+We also took a single late block for the noise of a new draw. Its proposer's bytes by purpose, from `--diagnose`, gave the cause in one run.

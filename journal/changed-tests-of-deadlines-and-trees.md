@@ -4,7 +4,7 @@ The followers' trees, custody in parts, the new transport threads and the move t
 Each change was compared with its text at `6f54d6ec`, by a reviewer that wrote none of them. The verdicts are model-reviewed, and come from reading unless a run is named.
 *Justified* means that the old test asserted a withdrawn rule, and that the new rule is checked as strictly.
 
-The redesign was not on the main branch when this was written, so it has [its own section](#the-live-paths-redesign).
+The redesign has [its own section](#the-live-paths-redesign). The mends of its first four rows came after this review, and so did a new seed for M38.
 No test that was required at `6f54d6ec` became an expected failure, and no expected failure moved to another seed.
 
 ## A measure that reads lower
@@ -60,10 +60,10 @@ The scenario files with a `download` limit have tails of 6 s or more. Figures fr
 
 | tests | verdict |
 |---|---|
-| `in_a_crowd_the_favour_…` | **Weaker.** It asserts a predicate, and no unit test has the scheduler see a crowd. The old case of 40 leeches should run through `Transfers` |
-| `a_feed_falls_behind_…` | **Weaker.** "No other block waits for a spare feed" has no replacement |
-| Three tests of the order of blocks | **Weaker.** Askers want 18 chunks, not 48, so none passes its portion. One test should keep 48, and assert the new order |
-| `a_proposer_that_publishes_more_…` | **Weaker,** by design. Its blocks take 1.2 s, not 0.5. The old case should stay, with its new outcome |
+| `in_a_crowd_the_favour_…` | Weaker, and mended. It asserts a predicate. The old case of 40 leeches now runs through `Transfers`, as `in_a_crowd_of_leeches_…` |
+| `a_feed_falls_behind_…` | Weaker, and mended. "No other block waits for a spare feed" is now `a_feed_that_gets_only_what_is_spare_…` |
+| Three tests of the order of blocks | Weaker, and mended. Askers want 18 chunks, so none passes its portion. `askers_that_pass_their_portions_…` keeps 48, and asserts the new order |
+| `a_proposer_that_publishes_more_…` | Weaker by design, and mended. Its blocks take 1.2 s. The old case of 0.5 s is back, with its new outcome |
 | `blocks_follow_a_link_that_halves_and_doubles` | Weaker, and mended. It let the pace stay at 2.5 times the link, which hid a policer that was taken for random loss. It now wants 1.25 during the first block and after the second. Between them a cut for loss may expire once |
 | Contested blocks, and reservations | Justified: a contested block is live with a late deadline, and only the receiver ends a hold |
 | Two tests of spells | Stricter. They had required the fault |
