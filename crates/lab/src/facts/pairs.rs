@@ -17,6 +17,8 @@ const HEADROOM: f64 = 1.2;
 const EMPTY_CACHE_S: f64 = 0.3;
 /// A proposer has given up its turn if it still refuses this long after the publish, or at the slot's end.
 const GIVEN_UP_S: f64 = 2.0;
+/// A validator that is live this long after another's start has had time to say what that key has signed.
+const ANSWERED_S: f64 = 1.0;
 
 /// The deadline of links too slow for the usual one.
 pub(crate) fn floor_deadline_s(floor_s: f64) -> f64 {
@@ -121,7 +123,7 @@ impl Facts<'_> {
 
     /// True if the signing rule makes a block's proposer give up its slot. By the clock, its earlier process could
     /// have signed that slot, and its disk is not the one that it had, or a witness may be silent after a crash.
-    /// If the chain tells the slots, it takes both: another disk, and a validator that is down.
+    /// If the chain tells the slots, it takes both: another disk, and a validator that has had no time to answer.
     /// Two proposers keep their turns: one that starts in slot 0 before its key has signed, and a set's only
     /// validator that has never had peers. Silence is no excuse while over a third of the stake is down.
     fn is_lost_to_restart(&self, block: usize) -> bool {
@@ -154,12 +156,15 @@ impl Facts<'_> {
         let has_stopped = members.len() <= swell_protocol::quorum::SMALL_SET
             && self.follows_clean_stop(planned.proposer, restart_s);
         let are_few_down =
-            3 * down.clone().map(stake).sum::<u128>() <= members.iter().map(stake).sum::<u128>();
+            3 * down.map(stake).sum::<u128>() <= members.iter().map(stake).sum::<u128>();
         let lacks_witness = !has_stopped && !members.iter().all(answers) && are_few_down;
         let has_other_disk = life.damage.contains(&restart_s);
+        let answered_s = start_s.min(restart_s + ANSWERED_S);
+        let is_silent =
+            |&v: &usize| !self.lives[v].during(answered_s, start_s).any(|it| it.is_live());
         let may_have_signed = match plan.node.slots {
             Slots::Clock => has_other_disk || lacks_witness,
-            _ => has_other_disk && down.count() > 0 && are_few_down,
+            _ => has_other_disk && members.iter().any(is_silent) && are_few_down,
         };
         earliest.as_secs_f64() <= shown_s && may_have_signed && !is_launch && !is_alone
     }

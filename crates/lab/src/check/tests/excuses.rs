@@ -165,6 +165,16 @@ fn a_lost_turn_is_excused_only_if_it_is_refused_just_after_a_start_on_another_di
 }
 
 #[test]
+fn a_told_turn_is_lost_on_another_disk_only_beside_a_validator_that_has_had_no_time_to_answer() {
+    for (killed_s, is_excused) in [(4.0, true), (6.9, true), (7.1, false), (11.9, false)] {
+        let mut script = Script::unsigned(6.0, DiskState::Emptied, Some(14.0));
+        script.run.plan.node.slots = crate::scenario::Slots::Chain;
+        script.add(killed_s, 1, Event::Applied { action: Action::Kill });
+        assert_eq!(script.is_excused(), is_excused, "killed at {killed_s} s");
+    }
+}
+
+#[test]
 fn no_turn_is_lost_by_a_start_in_slot_0_or_by_a_validator_that_has_never_had_peers() {
     for (restart_s, is_excused) in [(5.9, false), (6.0, true)] {
         let mut script = Script::unsigned(restart_s, DiskState::Emptied, Some(14.0));
