@@ -41,7 +41,7 @@ A signature would add 64 bytes and a check to each referral. The cost is that a 
 
 **Another child dials back.** A NAT would pass a dial from the source that its node has just dialled.
 
-**Strangers do not stand in for upstreams.** Custody's view decides *missing* and lists, so only named upstreams give it. A follower that none has a place for gets live blocks, and is not ready. This limits ready followers to 256 for each upstream.
+**Strangers do not stand in for upstreams.** Custody's view decides *missing* and lists, so only named upstreams give it. A follower that none has a place for gets live blocks, and is not ready. [Bulletins](bulletins.md) have since lifted that limit.
 
 **Deputies stay,** for networks that are not public. A validator there admits no key that it has not been told of, so a referral alone would be refused.
 
@@ -61,7 +61,7 @@ That block is now left out. It had raised every mean of a run with a short tail,
 
 ## Not built, or not measured
 
-- Compression for followers, blocks under 16 kB in one piece, relays kept on disk, and asking followers first for old blocks.
+- Relays kept on disk, and asking followers first for old blocks.
 - In a network of a few dozen, a follower may have dialled all the others before a dial back reaches it. It then stays a leaf for five minutes or more.
 - A relay never changes its stripe. Advice at the start balances them, and a stripe with no relay is made up for by others.
 - The validators' p99 beside a crowd that is all hostile.

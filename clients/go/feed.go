@@ -32,7 +32,7 @@ type FeedItem struct {
 	// Bytes is the block. If Late is true, it is out of order.
 	Bytes []byte `json:"-"`
 	Late  bool   `json:"late"`
-	// Reason is "missing", "invalid" or "expired", for the type "gap". A missing block may still come late.
+	// Reason is "missing", "invalid", "expired" or "lost", for the type "gap". A missing block may still come late.
 	Reason string `json:"reason"`
 	// OldestSlot is for the type "start". The feed says nothing of earlier slots.
 	OldestSlot uint64 `json:"oldest_slot"`

@@ -215,7 +215,7 @@ class FeedItem(TypedDict):
     block_bytes: NotRequired[int]
     bytes: NotRequired[bytes]
     late: NotRequired[bool]
-    reason: NotRequired[Literal["missing", "invalid", "expired"]]
+    reason: NotRequired[Literal["missing", "invalid", "expired", "lost"]]
     oldest_slot: NotRequired[int]
     first_slot: NotRequired[int]
     last_slot: NotRequired[int]

@@ -35,7 +35,12 @@ pub(crate) fn to_simulator(
     world @ (plan, _): (&Plan, &Chain),
     node: usize,
 ) -> Box<dyn Engine> {
-    let places = Places::new(&Chain::keys(plan, plan.listed_at(node)), None, plan.is_public());
+    let others = plan.node.entry_places.filter(|_| plan.followers_of(node).next().is_some());
+    let places = Places::new(
+        &Chain::keys(plan, plan.listed_at(node)),
+        others.map(usize::from),
+        plan.is_public(),
+    );
     let (taken, refused) = Default::default();
     rename(engine, world, node, Outside::Simulator(Door { places, taken, refused }))
 }

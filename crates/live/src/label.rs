@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use swell_codec::Commitment;
 
+use crate::wire::relay::MAX_SMALL_BYTES;
 use crate::wire::{Alias, Message};
 use crate::{BlobHeader, BlockId, Content, Header, PublicKey, Slot};
 
@@ -76,6 +77,11 @@ impl Label {
     /// True for the blobs that go before their block: batches of items, and slices.
     pub fn is_items(&self) -> bool {
         self.content().is_some_and(|content| content.block().is_none())
+    }
+
+    /// True for a block that followers may take whole.
+    pub fn is_small(&self) -> bool {
+        self.header().is_some_and(|it| it.commitment.layout().block_bytes() <= MAX_SMALL_BYTES)
     }
 
     pub fn is_slice(&self) -> bool {

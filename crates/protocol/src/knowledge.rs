@@ -8,6 +8,7 @@ use swell_types::{
 };
 
 use crate::BlockName;
+use crate::bulletins::Bulletins;
 use crate::custody::{Custody, Lag};
 use crate::live::Live;
 use crate::signing::Signer;
@@ -34,6 +35,7 @@ pub(crate) struct Knowledge<'a> {
     pub custody: &'a Custody,
     pub signer: &'a Signer,
     pub tips: &'a Tips,
+    pub bulletins: &'a Bulletins,
     pub faults: &'a Faults,
     pub is_follower: bool,
 }
@@ -65,7 +67,7 @@ impl<'a> Knowledge<'a> {
             (!self.is_caught_up(), Reason::ReadingLists),
             (custody.refilling && custody.to_fetch == 0, Reason::ReadingLists),
             (custody.refilling, Reason::Refilling),
-            (!self.live.has_sources(), Reason::FewProviders),
+            (!self.has_sources(), Reason::FewProviders),
         ]);
         let unsigning = || {
             let hindrance = || self.signer.hindrance(self.now, members);
@@ -145,7 +147,11 @@ impl<'a> Knowledge<'a> {
 
     /// True at a follower that hears none of its upstreams. Its links notice that before custody does.
     fn has_no_upstream(&self) -> bool {
-        self.is_follower && !self.live.has_sources()
+        self.is_follower && !self.has_sources()
+    }
+
+    fn has_sources(&self) -> bool {
+        self.live.has_sources() || self.bulletins.stand_in()
     }
 
     pub fn is_caught_up(&self) -> bool {

@@ -12,13 +12,16 @@
 //! | [`signing`] | whether a slot may be signed |
 //!
 //! From what those know, it decides its own [readiness](Swarm::readiness) and the [`Reply`] to each client's [`Query`].
-//! Its [`addresses`] say where to dial the peers that have moved, and [`tips`] stand in for a follower's chain.
+//! Its [`addresses`] say where to dial the peers that have moved. [`tips`] stand in for a follower's chain, and [`bulletins`]
+//! for its links to its upstreams.
 
 pub mod addresses;
+pub mod bulletins;
 mod engine;
 mod knowledge;
 mod queries;
 mod query;
+mod relay;
 mod swarm;
 pub mod tips;
 

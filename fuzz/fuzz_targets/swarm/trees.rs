@@ -6,7 +6,7 @@ use arbitrary::Arbitrary;
 use swell_protocol::PublicKey;
 use swell_protocol::wire::List;
 use swell_protocol::wire::relay::{
-    Cover, Offer, Path, Referral, Relay, Role, Share, Stripes, Subscription,
+    Cover, Offer, Path, Referral, Relay, Role, Share, Small, Stripes, Subscription,
 };
 
 #[derive(Arbitrary, Clone, Debug)]
@@ -50,8 +50,16 @@ impl Word {
                 };
                 let (number, covers) =
                     (number.into(), List(vec![Cover { proposer: [limit; 4], share }]));
-                let subscription =
-                    Subscription { number, seated, limit, unseated, covers, wants_headers, role };
+                let subscription = Subscription {
+                    number,
+                    seated,
+                    limit,
+                    unseated,
+                    covers,
+                    wants_headers,
+                    role,
+                    small: [Small::Striped, Small::Whole, Small::Announced][number as usize % 3],
+                };
                 Relay::Subscribe { subscription }
             }
             Self::Offer {

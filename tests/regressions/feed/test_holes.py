@@ -51,7 +51,6 @@ def test_blocks_that_expire_before_a_new_disk_has_caught_up_are_an_outage(networ
     assert lines()[0]["oldest_slot"] > missed or accounts_for(lines(), missed)
 
 
-@pytest.mark.open
 @pytest.mark.nightly
 @pytest.mark.seconds(30)
 def test_a_block_that_every_holder_has_lost_holds_up_no_later_one(network, trigger):

@@ -6,7 +6,6 @@ from regressions.operation.test_moves import links_of, move, relocate
 from rig import happens
 
 
-@pytest.mark.open
 @pytest.mark.nightly
 @pytest.mark.seconds(45)
 def test_a_relay_that_moves_together_with_its_upstreams_is_found(network, trigger):

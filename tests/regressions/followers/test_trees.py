@@ -99,3 +99,21 @@ def test_a_follower_is_not_ready_while_its_only_upstream_is_cut_off(network, tri
         assert happens(lambda: b"upstream_not_ready" in follower.readiness().body, 30)
         net.links.heal()
     assert happens(follower.is_ready, 60)
+
+
+@pytest.mark.seconds(40)
+def test_a_follower_that_its_upstream_turns_away_is_ready_and_learns_what_it_has_missed(network):
+    net = network(4, "--told-slots", "--schedule", 0, "--public")
+    (follower,) = add_strangers(net, [net[1]], 1)
+    net[1].flags = [*net[1].flags, "--other-followers", 0]
+    net.start().advance(1)
+    net.wait_ready()
+    missed = net[0].insist(1, block(), 20, wait="dispersed").root
+    follower.flags = list(net[0].flags)
+    follower.start()
+    net.advance(40)
+    until(follower.is_ready, 60, "the follower is not ready")
+    assert follower.custody(missed) and net[1].status()["followers"] == 0
+    assert_reaches(net, 41, [follower])
+    net[1].stop()
+    until(lambda: not follower.is_ready(), 60, "it stays ready with no word from its upstream")

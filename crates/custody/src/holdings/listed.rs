@@ -7,7 +7,7 @@ use swell_types::wire::repair::{Items, Repair};
 use swell_types::{BlockId, Header, PeerId};
 
 use super::Holdings;
-use crate::cx::Cx;
+use crate::cx::{Cx, Env};
 use crate::ledger::{Blocks, Digests, Entry};
 use crate::links;
 
@@ -29,12 +29,14 @@ pub struct Listed {
 }
 
 impl Listed {
+    /// Reads the number that goes with a header on a page.
     pub fn unpack(packed: u64) -> Self {
         let marks = if packed < 2 * BARE { packed & (BARE | UNVOUCHED) } else { 0 };
         Self { left_ms: packed - marks, vouches: marks & UNVOUCHED == 0, is_bare: marks & BARE > 0 }
     }
 
-    fn pack(self) -> u64 {
+    /// The reverse of [`unpack`](Self::unpack).
+    pub fn pack(self) -> u64 {
         self.left_ms + u64::from(!self.vouches) * UNVOUCHED + u64::from(self.is_bare) * BARE
     }
 }
@@ -54,7 +56,7 @@ impl Holdings {
     }
 
     /// A block's header, and its packed [`Listed`].
-    pub fn item(&self, cx: &Cx, block: BlockId) -> Option<(Header, u64)> {
+    pub fn item(&self, cx: &Env, block: BlockId) -> Option<(Header, u64)> {
         let entry = self.ledger.get(block.root)?;
         let vouches = entry.leases_of(block).any(|it| it.claim.header().is_some());
         // This node has no chunks from a set that it is not in, but it fetches those blocks for a follower.

@@ -53,6 +53,7 @@ fn digest(salt: u32, start: Cut, end: Cut) -> [u8; 8] {
 }
 
 impl Digests {
+    /// A list of these items, with no tags.
     pub fn new(mut items: Vec<BlockId>) -> Self {
         items.sort();
         items.dedup();

@@ -35,7 +35,7 @@ use self::canvass::{Canvass, Doubt, Lists};
 use self::deletions::Deletions;
 use self::downtime::Downtime;
 use self::fetcher::Fetcher;
-pub use self::pages::Comparison;
+pub use self::pages::{Comparison, pages_of};
 pub use self::reading::{Origin, Page};
 pub use self::unjudged::Unjudged;
 use crate::catch_up::{Attendance, CatchUp, Gap, PAUSE, STALL};

@@ -63,19 +63,27 @@ impl<'a> Comparison<'a> {
         None
     }
 
-    /// The pages that answer it from this list. There is at least one. The last has [`Sequel::End`] if no more differs.
+    /// The pages that answer it from this list.
     pub fn pages(
         &self,
         list: &Digests,
         items: impl Fn(&[BlockId]) -> Items,
     ) -> Vec<(Items, Sequel)> {
-        let most = self.pages * self.per_page;
-        let found = Vec::from_iter(list.differing(self.id, self.ranges).take(most + 1));
-        let mut pages = Vec::from_iter(found.chunks(self.per_page).take(self.pages).map(&items));
-        let last = pages.pop().unwrap_or_else(|| items(&[]));
-        let end = if found.len() > most { Sequel::More } else { Sequel::End };
-        pages.into_iter().map(|items| (items, Sequel::Page)).chain([(last, end)]).collect()
+        pages_of(list.differing(self.id, self.ranges), (self.pages, self.per_page), items)
     }
+}
+
+/// Cuts the first of these places into so many pages. There is at least one. The last has [`Sequel::End`] if no place is left.
+pub fn pages_of(
+    places: impl Iterator<Item = BlockId>,
+    (count, per_page): (usize, usize),
+    items: impl Fn(&[BlockId]) -> Items,
+) -> Vec<(Items, Sequel)> {
+    let found = Vec::from_iter(places.take(count * per_page + 1));
+    let mut pages = Vec::from_iter(found.chunks(per_page).take(count).map(&items));
+    let last = pages.pop().unwrap_or_else(|| items(&[]));
+    let end = if found.len() > count * per_page { Sequel::More } else { Sequel::End };
+    pages.into_iter().map(|items| (items, Sequel::Page)).chain([(last, end)]).collect()
 }
 
 /// Passes a message on, as long as half of the link's budget is left for this node's own requests.

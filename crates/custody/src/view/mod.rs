@@ -21,7 +21,7 @@ use std::time::Duration;
 use swell_types::seam::{Report, Standing};
 use swell_types::wire::Control;
 use swell_types::wire::lookup::{Lookup, Setup, Summary};
-use swell_types::{Config, Membership, Slot, Time, quorum};
+use swell_types::{Config, Membership, PeerId, Slot, Time, quorum};
 
 use self::peers::Peers;
 
@@ -167,6 +167,13 @@ impl Monitor {
             },
         }
         self.tell_followers(cx, local);
+    }
+
+    /// Greets a follower as if it had just linked, and gives the answer to its poll.
+    pub fn brief(&self, cx: &mut Cx, local: Local, follower: PeerId) -> Summary {
+        self.unknown_sets.greet(cx, follower);
+        cx.send(follower, Lookup::Setup { setup: self.setup.clone() });
+        self.summarise(cx, local)
     }
 
     /// The answer that the last message has brought, if any.

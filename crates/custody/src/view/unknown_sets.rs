@@ -106,12 +106,7 @@ impl UnknownSets {
         match report {
             Report::LinkUp(peer) => {
                 self.words.entry(*peer).and_modify(|word| word.is_outdated = true);
-                tell(cx, *peer, &self.own);
-                self.tell_missed(cx, *peer);
-                self.tell_lacked_past(cx, *peer);
-                if self.notes != SetNotes::default() {
-                    cx.send(*peer, Lookup::SetNotes { notes: self.notes.clone() });
-                }
+                self.greet(cx, *peer);
             }
             Report::Message(peer, message) if !is_follower(*peer) => match &**message {
                 Control::Lookup { message: Lookup::PastSets { first_slots } } => {
@@ -226,6 +221,16 @@ impl UnknownSets {
             cx.is_follower() || (!is_empty && members.admits(peer))
         });
         self.review(cx);
+    }
+
+    /// Tells a new link all that this node has to say of validator sets.
+    pub fn greet(&self, cx: &mut Cx, peer: PeerId) {
+        tell(cx, peer, &self.own);
+        self.tell_missed(cx, peer);
+        self.tell_lacked_past(cx, peer);
+        if self.notes != SetNotes::default() {
+            cx.send(peer, Lookup::SetNotes { notes: self.notes.clone() });
+        }
     }
 
     /// A follower doubts only what all its upstreams name, so it also hears of the sets that this node lacks.

@@ -12,9 +12,9 @@ use swell_protocol::wire::relay::Portion;
 use swell_protocol::wire::{Hop, Message, Packet, PieceId, Stamp};
 use swell_protocol::{BlobHeader, BlockId, Header, IndexSet, Swarm};
 
-use super::control;
 use super::crooked::spoil;
 use super::role::Role;
+use super::{control, trees};
 use crate::plan::Behaviour;
 use crate::scenario::{Field, Part, Topic};
 
@@ -49,6 +49,7 @@ pub(super) fn outgoing(
                 }
             }
             (Behaviour::Subscribe, message @ Message::Unsubscribe(_)) => *message = HARMLESS,
+            (_, Message::Relay(message)) => trees::edit(behaviour, message, rng),
             (_, Message::Control(message)) => control::edit(behaviour, message, role, rng),
             _ => {}
         }

@@ -35,6 +35,7 @@ mod role;
 mod stock;
 mod supply;
 mod tap;
+mod trees;
 
 use swell_protocol::Engine;
 

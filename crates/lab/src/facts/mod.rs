@@ -6,7 +6,7 @@
 
 mod backlog;
 mod floor;
-mod followers;
+pub(crate) mod followers;
 mod life;
 mod pairs;
 mod supplies;

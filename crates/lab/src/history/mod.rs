@@ -174,6 +174,8 @@ pub enum Event {
     /// A node that restarted on an emptied, old or damaged disk said for the first time that it is
     /// ready. `stored` has the chunks that were then on its disk, by root.
     Ready { stored: BTreeMap<Digest, Vec<Range<u32>>> },
+    /// A simulated follower has become ready, or has ceased to be. Each process begins unready.
+    Readiness { is_ready: bool },
     /// A draining node said that its disk is safe to wipe.
     SafeToWipe,
     /// The node's disk has been replaced, and the node is ready. The procedure began at `started_s`.

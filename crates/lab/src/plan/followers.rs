@@ -32,7 +32,7 @@ impl Plan {
     pub fn listed_at(&self, node: usize) -> Vec<usize> {
         let followers = Vec::from_iter(self.followers_of(node));
         let fit = !self.is_public() || followers.len() <= swell_node::MAX_FOLLOWERS;
-        if fit { followers } else { Vec::new() }
+        if fit && self.node.entry_places.is_none() { followers } else { Vec::new() }
     }
 
     /// Whether the roster lets anybody follow. With no followers it does not.

@@ -367,6 +367,9 @@ pub struct NodeSettings {
     pub compress: bool,
     /// Whether the roster lets anybody follow. If not, a node serves only the followers that name it.
     pub public: bool,
+    /// If given, a simulated node that followers name lists none of them, and has so many places.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub entry_places: Option<u8>,
     /// The most that a node sends to its followers.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub serve_mbps: Option<f64>,
@@ -412,6 +415,7 @@ impl Default for NodeSettings {
             cache_mb: None,
             compress: true,
             public: true,
+            entry_places: None,
             serve_mbps: None,
             get_timeout_s: 4.0,
             gets_name_slots: false,

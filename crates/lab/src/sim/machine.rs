@@ -24,6 +24,9 @@ use crate::history::{Event, Found};
 use crate::naming;
 use crate::plan::{Action, DiskState, Slots};
 
+/// What a true wall clock shows at the start of a run.
+const UNIX_ORIGIN_MS: u64 = 1_800_000_000_000;
+
 /// In a large run, probes check one chunk in this many. The nodes themselves check every one.
 const PROBE_ONE_IN: u32 = 16;
 
@@ -140,6 +143,9 @@ impl Machine {
         let time = clock.read(now);
         let restored = self.disk.boot(disk, loses_power, &config, time, &mut self.rng);
         config.remembered = self.disk.remembered();
+        let ahead_ms = stage.conditions[self.me].clock_ahead_ms;
+        config.started_unix_ms =
+            (UNIX_ORIGIN_MS + now.as_millis() as u64).saturating_add_signed(ahead_ms);
         config.has_run = self.disk.was_used();
         // A key has one machine, whose processes follow each other.
         (config.socket, config.directory) = Default::default();

@@ -94,6 +94,8 @@ pub(super) struct Process {
     supplying: BTreeMap<Root, usize>,
     /// True from a start on a damaged disk until the node says that it is ready.
     pub is_repairing: bool,
+    /// Whether a follower was ready when that was last looked at, and when it next is.
+    readiness: (bool, Duration),
     /// What the node said of its disk at the end of the last turn.
     pub is_safe_to_wipe: bool,
     /// The plan's blocks whose publish calls are open.
@@ -135,6 +137,7 @@ impl Process {
             reserved_at: BTreeMap::new(),
             supplying: BTreeMap::new(),
             is_repairing: false,
+            readiness: Default::default(),
             is_safe_to_wipe: false,
             publishing: BTreeMap::new(),
             announced: BTreeMap::new(),
@@ -364,6 +367,15 @@ impl Process {
             let stored = parts.disk.stored().into_iter();
             let stored = stored.map(|(root, chunks)| (root.into(), chunks.runs())).collect();
             parts.client.record(now, history::Event::Ready { stored });
+        }
+        if now >= self.readiness.1 && swarm.live().is_follower() {
+            let is_ready = swarm.is_ready();
+            if std::mem::replace(&mut self.readiness, (is_ready, now + Duration::from_millis(100)))
+                .0
+                != is_ready
+            {
+                parts.client.record(now, history::Event::Readiness { is_ready });
+            }
         }
         let was_safe = std::mem::replace(&mut self.is_safe_to_wipe, swarm.is_safe_to_wipe());
         if self.is_safe_to_wipe && !was_safe {

@@ -4,6 +4,8 @@ use serde::Serialize;
 
 use super::{Sorted, ratio};
 use crate::facts::Facts;
+use crate::facts::followers::Followed;
+use crate::history::Event;
 
 /// How blocks reached the followers.
 #[derive(Clone, Debug, Serialize)]
@@ -18,6 +20,8 @@ pub struct Followers {
     pub p99_s: Option<f64>,
     /// The longest.
     pub max_s: Option<f64>,
+    /// The share of the pairs whose follower was ready at the publish. Only a simulation shows it.
+    pub ready_share: Option<f64>,
     /// What a follower took in for a block, on average, as a multiple of the block.
     pub download_mean: Option<f64>,
     /// What a follower sent for a block, likewise.
@@ -56,10 +60,28 @@ impl Followers {
             p50_s: latencies.percentile(50),
             p99_s: latencies.percentile(99),
             max_s: latencies.percentile(100),
+            ready_share: ready_share(facts, &pairs),
             download_mean: ratio(received, delivered),
             upload_mean: ratio(sent, delivered),
             upload_max: busiest(facts.plan.followers()),
             validator_upload_max: busiest(0..facts.plan.validator_count()),
         })
     }
+}
+
+fn ready_share(facts: &Facts, pairs: &[Followed]) -> Option<f64> {
+    let mut changes = vec![Vec::new(); facts.lives.len()];
+    for record in &facts.history.records {
+        if let Event::Readiness { is_ready } = record.event {
+            changes[record.node].push((record.t_s, is_ready));
+        }
+    }
+    let was_ready = |pair: &&Followed| {
+        let t_s = facts.publishes[pair.block].start_s;
+        let started_s = facts.lives[pair.follower].last_start_s(t_s);
+        let last = changes[pair.follower].iter().rfind(|it| (started_s..=t_s).contains(&it.0));
+        last.is_some_and(|it| it.1)
+    };
+    let is_shown = changes.iter().any(|it| !it.is_empty());
+    ratio(pairs.iter().filter(was_ready).count() as f64, pairs.len() as f64).filter(|_| is_shown)
 }

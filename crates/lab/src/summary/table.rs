@@ -134,6 +134,11 @@ impl Summary {
             ));
             let [mean, most, validator] =
                 [it.upload_mean, it.upload_max, it.validator_upload_max].map(times);
+            rows.extend(
+                it.ready_share.map(|it| {
+                    ("they were ready", format!("at {:.2}% of the publishes", 100.0 * it))
+                }),
+            );
             rows.push((
                 "their upload",
                 format!(

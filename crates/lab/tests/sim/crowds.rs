@@ -1,6 +1,7 @@
 //! Followers of a public network, which know one validator and find the rest themselves.
 
-use swell_lab::plan::Plan;
+use swell_lab::plan::{Overrides, Plan};
+use swell_lab::scenario::Scenario;
 use swell_protocol::Purpose;
 
 use crate::harness::{Outcome, plan, run};
@@ -73,4 +74,27 @@ fn the_crowd_outlives_its_only_upstream_and_a_third_of_its_relays() {
     let outcome =
         served(crowd(8, &(kill("{ list = [0] }") + &kill("{ followers = true, class = 'odd' }"))));
     assert_eq!(outcome.summary.followers.unwrap().pairs, 8 * FOLLOWERS * 3 / 4);
+}
+
+fn shipped(name: &str) -> Outcome {
+    let path = format!("{}/../../scenarios/followers/{name}.toml", env!("CARGO_MANIFEST_DIR"));
+    let scenario = Scenario::parse(&std::fs::read_to_string(path).unwrap()).unwrap();
+    run(Plan::resolve(&scenario, Overrides::default()).unwrap()).holds(&["P1a", "F1"])
+}
+
+#[test]
+fn followers_are_ready_though_their_upstreams_have_no_place_for_them() {
+    let outcome = shipped("a-crowd-with-no-places");
+    let followers = outcome.history.run.plan.followers();
+    assert!(outcome.remains[&0].status.followers <= 6);
+    assert!(outcome.summary.followers.unwrap().ready_share > Some(0.95));
+    // Those that were killed for good have left their last state.
+    let ready = outcome.remains.range(followers).filter(|it| it.1.status.ready);
+    assert!(ready.count() >= 45);
+}
+
+#[test]
+fn followers_download_less_than_a_block_that_compresses() {
+    let followers = shipped("a-crowd-and-compressed-blocks").summary.followers.unwrap();
+    assert!(followers.download_mean.unwrap() < 0.4 * 1.7, "{followers:?}");
 }

@@ -69,6 +69,14 @@ impl Catalog {
         headers.find(|header| header.content().block().is_some())
     }
 
+    /// The recipe that followers get in place of this block: one that only compresses it. A recipe that names known items
+    /// comes with parity, and one that names other blobs has those beside it. A wrong guess costs followers a round trip.
+    pub fn compression_of(&self, block: BlockId) -> Option<&BlobRecord> {
+        let mut blobs = self.blobs.range(block.same_turn()).map(|(_, record)| record);
+        let only = blobs.next().filter(|_| blobs.next().is_none())?;
+        matches!(only.header.content(), Content::Recipe { block: it, parity: 0 } if it.id() == block).then_some(only)
+    }
+
     /// True if this proposer may add a slice or a blob of items. Bytes that find no room travel in their block.
     pub fn has_room_for_blob(&self, slot: Slot, proposer: PublicKey, members: &Membership) -> bool {
         let count = self.blobs.len();

@@ -43,6 +43,8 @@ pub(super) struct Arrival {
     pub first_chunk_at: Option<Time>,
     under_way_at: Time,
     pub gained_at: Time,
+    /// No chunk is asked for before this time, since the block is expected in another form.
+    pub waits_until: Time,
     /// For how much of the time since then no piece of any block has come.
     pub idle: Duration,
 }
@@ -71,8 +73,13 @@ impl Arrival {
             first_chunk_at: None,
             under_way_at: now + UNDER_WAY,
             gained_at: now,
+            waits_until: now,
             idle: Duration::ZERO,
         }
+    }
+
+    pub fn expect_whole(&mut self) {
+        self.waits_until = self.under_way_at;
     }
 
     pub fn is_gaining(&self, now: Time) -> bool {
@@ -85,7 +92,7 @@ impl Arrival {
 
     /// True if it is a live block that is late and still coming, so that later ones are queued behind it.
     pub fn is_backlog(&self, now: Time) -> bool {
-        self.reason == Reason::Live
+        self.reason.is_live()
             && !self.is_gathered()
             && self.is_gaining(now)
             && now - self.began_at > STALLED
@@ -177,7 +184,7 @@ impl Arrival {
             }
             coming |= stripes;
             expected = expected.saturating_add(count);
-            is_owed |= count > 0 || (is_overdue && self.reason == Reason::Live);
+            is_owed |= count > 0 || (is_overdue && self.reason.is_live());
         }
         if expected >= need {
             return;
@@ -212,7 +219,7 @@ impl Arrival {
                 expected += kept - counted;
             }
         }
-        let percent = if self.reason == Reason::Live && !is_behind { ASKED_PERCENT } else { 100 };
+        let percent = if self.reason.is_live() && !is_behind { ASKED_PERCENT } else { 100 };
         let each =
             (need.saturating_sub(expected).max(1) * percent).div_ceil(100 * helpers.len() as u32);
         let orphans =

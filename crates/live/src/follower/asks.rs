@@ -1,8 +1,9 @@
 //! What one source has announced on its present connection, and what it owes of each of those blocks.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use bytes::Bytes;
 use swell_codec::Root;
 
 use crate::cx::Cx;
@@ -52,12 +53,24 @@ pub(crate) struct Ask {
     pub was_useful: bool,
     /// Its chunks that have overtaken their proofs.
     pub waiting: Vec<Piece>,
+    /// The segments of a small block, by their offsets.
+    pub segments: BTreeMap<usize, Bytes>,
 }
 
 impl Ask {
     pub fn new(id: BlockId, alias: Alias, is_own: bool, promise: Promise) -> Self {
-        let (alias, waiting) = (Some(alias), Vec::new());
-        Self { id, alias, twin: None, is_own, promise, served: 0, was_useful: false, waiting }
+        let (alias, waiting, segments) = (Some(alias), Vec::new(), BTreeMap::new());
+        Self {
+            id,
+            alias,
+            twin: None,
+            is_own,
+            promise,
+            served: 0,
+            was_useful: false,
+            waiting,
+            segments,
+        }
     }
 }
 

@@ -12,27 +12,29 @@
 //! | [`scout`], [`role`] | whom to dial, and which stripe to relay |
 //! | [`upstream`], [`asks`], [`grant`] | one source's link, its open blocks and its rate |
 //! | [`uplink`] | how fast it sends until that has been measured |
-//! | [`finds`], [`slices`], [`deputy`] | old blocks, streams, and the blocks of a sole upstream |
+//! | [`finds`], [`blobs`], [`small`], [`deputy`] | old blocks, streams and recipes, small blocks, and the blocks of a sole upstream |
 //!
 //! A validator's part has no sources, and does nothing. Headers and verdicts go through the same parts as at a validator.
 
 mod arrival;
 mod asks;
+mod blobs;
 mod deputy;
 mod finds;
 mod grant;
 mod role;
 mod scout;
-mod slices;
+mod small;
 mod subscriptions;
 mod tree;
 mod uplink;
 mod upstream;
 mod wiring;
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use swell_codec::Root;
+use swell_codec::{Encoded, Root};
 use tracing::debug;
 
 use self::arrival::Arrival;
@@ -48,7 +50,7 @@ use crate::seam::Report;
 use crate::serving::MAX_FEEDS;
 use crate::signal::{Alias, Signal};
 use crate::transfers::{Checked, Verified};
-use crate::wire::relay::{Path, Referral, Relay, Role, Stripes};
+use crate::wire::relay::{MAX_SMALL_BYTES, Path, Referral, Relay, Role, Small, Stripes};
 use crate::wire::{Message, Piece, PieceId};
 use crate::{
     BlockId, Config, Dropped, Membership, Offence, Output, PeerId, PublicKey, Purpose, Time,
@@ -82,6 +84,19 @@ pub(crate) enum Reason {
     Ordered,
     /// It is a slice of a stream.
     Slice,
+    /// It is the recipe of the live block with this root.
+    Recipe(Root),
+}
+
+impl Reason {
+    fn is_blob(self) -> bool {
+        matches!(self, Self::Slice | Self::Recipe(_))
+    }
+
+    /// True for a live block, in either form.
+    fn is_live(self) -> bool {
+        matches!(self, Self::Live | Self::Recipe(_))
+    }
 }
 
 pub(crate) struct Follower {
@@ -96,7 +111,9 @@ pub(crate) struct Follower {
     /// The live blocks that no upstream is asked for any more, and when each is reported late.
     dropped: Vec<(BlockId, Time)>,
     finds: Finds,
-    slices: slices::Slices,
+    blobs: blobs::Blobs,
+    /// The small blocks that have come whole, until the router takes them.
+    wholes: Vec<(BlockId, Arc<Encoded>)>,
     /// True if a piece has come since the last housekeeping.
     is_busy: bool,
     /// The most that all upstreams together may be granted.
@@ -200,7 +217,8 @@ impl Follower {
             arrivals: Vec::new(),
             dropped: Vec::new(),
             finds: Finds::new(),
-            slices: Default::default(),
+            blobs: Default::default(),
+            wholes: Vec::new(),
             is_busy: false,
             ceiling: config.max_down,
             repair_at: Time::NEVER,
@@ -230,7 +248,14 @@ impl Follower {
         let has_room =
             self.arrivals.iter().filter(|it| it.is_gathered()).count() < MAX_FEEDS * cx.scale;
         if has_room && self.arrival(id.root).is_none() {
-            self.arrivals.push(Arrival::new(cx.now, label, reason));
+            let mut arrival = Arrival::new(cx.now, label, reason);
+            if reason == Reason::Live && label.is_small() && self.takes_small_whole() {
+                arrival.expect_whole();
+            }
+            self.arrivals.push(arrival);
+            if let Reason::Recipe(block) = reason {
+                self.upstreams.iter_mut().for_each(|source| source.release(cx, block));
+            }
         }
         let Some(position) =
             self.arrivals.iter().position(|it| it.id.root == id.root && !it.is_gathered())
@@ -238,6 +263,7 @@ impl Follower {
             cx.counters.dropped.add(Dropped::Transfer, (!has_room).into());
             return self.decline(cx, from, alias, id);
         };
+        let has_recipe = self.has_recipe(id.root);
         let (wanted, source) = (self.first_request(from, label), &mut self.upstreams[from.index()]);
         let (push, held) = (source.asks.take_push(alias), &self.arrivals[position].held);
         match source.asks.get(id.root).map(|ask| (ask.id, ask.served)) {
@@ -260,7 +286,9 @@ impl Follower {
         source.asks.open(Ask::new(id, alias, is_own, promise));
         // Behind a backlog a round trip costs nothing, and the margin would make the backlog last.
         let is_queued = self.arrivals[..position].iter().any(|it| it.is_backlog(cx.now));
-        if push.is_none() || is_queued {
+        if has_recipe {
+            source.release(cx, id.root);
+        } else if (push.is_none() || is_queued) && cx.now >= self.arrivals[position].waits_until {
             let wanted = push.map_or(wanted, |it| it.stripes);
             let originals = wanted.chunks(held.layout()).difference(held.chunks());
             let count = originals.iter().take_while(|&it| it < held.layout().k()).count();
@@ -319,6 +347,9 @@ impl Follower {
         let root = ask.id.root;
         let arrival = self.arrivals.iter_mut().find(|arrival| arrival.id.root == root);
         let Some(arrival) = arrival else { return Ok(Checked::Uncheckable) };
+        if arrival.held.segment(piece.id).is_some() {
+            return self.on_segment(cx, from, piece);
+        }
         let checked = arrival.held.check(&piece)?;
         match (checked, piece.id) {
             (Checked::Uncheckable, _) => ask.waiting.push(piece),
@@ -350,13 +381,15 @@ impl Follower {
         else {
             return;
         };
+        let is_small = held.layout().block_bytes() <= MAX_SMALL_BYTES && reason == Reason::Live;
         cx.output(Output::Rebuild(id, held.commitment(), held.pieces()));
         cx.raise(Signal::Gathered(id, first_chunk_at.unwrap_or(cx.now)));
         for source in &mut self.upstreams {
             let served = source.stop(cx, root).map_or(0, |ask| ask.served);
             let due = source.share(proposer).stripes().first_parts(held.layout());
-            if reason == Reason::Live && due > 0 {
-                let has_missed = served < due / LEAST_PART || served == 0;
+            let small = if is_small { source.small() } else { Small::Striped };
+            if reason.is_live() && due > 0 && small != Small::Announced {
+                let has_missed = served < due / LEAST_PART || served == 0 || small == Small::Whole;
                 source.misses = if has_missed { source.misses.saturating_add(1) } else { 0 };
             }
         }
@@ -369,7 +402,9 @@ impl Follower {
             self.repair_at = Time::NEVER;
             let mut is_queued = false;
             for arrival in self.arrivals.iter().filter(|it| !it.is_gathered()) {
-                arrival.repair(now, &mut self.upstreams, is_queued);
+                if now >= arrival.waits_until && !self.has_recipe(arrival.id.root) {
+                    arrival.repair(now, &mut self.upstreams, is_queued);
+                }
                 is_queued |= arrival.is_backlog(now);
                 self.repair_at = now + REPAIR_GAP;
             }

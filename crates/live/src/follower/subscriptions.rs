@@ -6,7 +6,7 @@
 
 use super::tree::{FAILING_MISSES, Tree};
 use super::upstream::{Origin, Upstream};
-use crate::wire::relay::{Cover, Mark, Share, Stripes, Subscription, mark_of};
+use crate::wire::relay::{Cover, Mark, Share, Small, Stripes, Subscription, mark_of};
 use crate::{PeerId, PublicKey};
 
 /// So many whole stripes rebuild a block.
@@ -39,6 +39,7 @@ impl<'a> Subscriptions<'a> {
         all.fill_gaps();
         sources.iter().filter(|it| it.is_validator).for_each(|it| all.cover(it, sponsor));
         all.ask_for_headers(mark);
+        all.ask_for_small_blocks(mark);
         all.drafts
     }
 
@@ -118,6 +119,26 @@ impl<'a> Subscriptions<'a> {
                 .covers
                 .0
                 .push(Cover { proposer: mark_of(&proposer.key), share });
+        }
+    }
+
+    /// Two sources push small blocks whole. A relay takes those of its own stripe, so that the blocks go down its tree.
+    fn ask_for_small_blocks(&mut self, mark: Mark) {
+        let mut used =
+            Vec::from_iter(self.sources.iter().filter(|it| it.is_live() && self.is_used(it)));
+        used.sort_by_key(|it| {
+            let share = self.working[it.peer.index()];
+            // Leaves that all began at one stripe would load only its tree.
+            let stripe =
+                share.stripes().iter().map(|it| it.wrapping_add(mark[2]) % Stripes::COUNT).min();
+            (it.misses > 1, share.whole.is_empty(), stripe)
+        });
+        if let [first, second, ..] = used[..] {
+            for source in self.sources.iter().filter(|it| it.origin != Origin::Deputy) {
+                let is_chosen = [first.peer, second.peer].contains(&source.peer);
+                self.drafts[source.peer.index()].small =
+                    if is_chosen { Small::Whole } else { Small::Announced };
+            }
         }
     }
 

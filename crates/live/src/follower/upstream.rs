@@ -14,7 +14,7 @@ use crate::links::Link;
 use crate::seam::Report;
 use crate::serving::{IDLE_SOURCE, Session};
 use crate::transfers::{Checked, Verified};
-use crate::wire::relay::{Offer, Portion, Relay, Share, Stripes, Subscription};
+use crate::wire::relay::{Offer, Portion, Relay, Share, Small, Stripes, Subscription};
 use crate::wire::{Message, Packet};
 use crate::{Dropped, Event, Offence, Output, PeerId, PublicKey, Purpose, Time, UpstreamStatus};
 
@@ -257,6 +257,11 @@ impl Upstream {
         }
     }
 
+    /// What it should push of small blocks.
+    pub fn small(&self) -> Small {
+        self.connection.as_ref().map(|it| it.subscription.small).unwrap_or_default()
+    }
+
     /// What it should push of this proposer's block.
     pub fn share(&self, proposer: Option<PublicKey>) -> Share {
         let Some((it, proposer)) = self.connection.as_ref().zip(proposer) else {
@@ -330,6 +335,16 @@ impl Upstream {
     pub fn put_last(&mut self, cx: &Cx, root: Root, held: &Verified) {
         self.stop(cx, root).into_iter().for_each(|ask| self.asks.open(ask));
         self.repeat(root, held);
+    }
+
+    /// Releases it from all that it owes of a block, which stays open for later requests.
+    pub fn release(&mut self, cx: &Cx, root: Root) {
+        if self.asks.get(root).is_some_and(|ask| ask.promise.owed > 0)
+            && let Some(ask) = self.stop(cx, root)
+        {
+            self.asks
+                .open(Ask { promise: Promise { made_at: cx.now, ..Promise::default() }, ..ask });
+        }
     }
 
     /// Closes a block. That ends only its feed, and never the subscription.

@@ -23,7 +23,7 @@ const TRIAL: Duration = Duration::from_millis(1500);
 const DIAL_TIME: Duration = Duration::from_secs(10);
 /// In a network that is not public, other validators are tried only after no named upstream has been live for this long.
 const ORPHANED: Duration = Duration::from_secs(5);
-/// A source's misses are halved this often, or one that is asked for nothing could never make up for them.
+/// A source that has no seat could never make up for its misses, so they are halved this often.
 const FORGIVING: Duration = Duration::from_secs(15);
 
 pub(super) struct Wiring {
@@ -178,7 +178,8 @@ impl Wiring {
         self.forgive_at = if forgives { now + FORGIVING } else { self.forgive_at };
         for source in sources.iter_mut() {
             source.is_validator = members.is_validator(&source.key);
-            source.misses /= if forgives { 2 } else { 1 };
+            let is_tested = self.tree.seated(source.peer).seats() > 0;
+            source.misses /= if forgives && !is_tested { 2 } else { 1 };
         }
         self.duty.tend(cx, sources);
         self.review(cx, sources, true);

@@ -204,7 +204,11 @@ impl Live {
             self.transfers.open_blob(&mut self.cx, record, own, env!(self));
             self.transfers.tie_to_block(self.cx.now, header, env!(self));
         }
-        if header.content().slice().is_some() {
+        let replaces = |block: &Header| {
+            self.is_compressed(block.id())
+                && self.catalog.get(block.id()).is_some_and(|it| it.stage != Stage::HasVerdict)
+        };
+        if header.content().slice().is_some() || header.content().block().is_some_and(replaces) {
             self.push_to_followers((Label::Blob(Arc::clone(header)), alias));
         }
         alias
@@ -214,7 +218,7 @@ impl Live {
     pub(super) fn on_blob_rebuilt(&mut self, header: &Arc<BlobHeader>, verdict: &Verdict) {
         let is_first = self.catalog.on_blob_rebuilt(header.id());
         if self.is_follower() {
-            self.follower.keep_slice(&self.cx, header.id(), verdict);
+            self.follower.keep_blob(&self.cx, header.id(), verdict);
         }
         let cx = &mut self.cx;
         self.transfers.on_verdict(cx, header.id(), verdict, env!(self));
@@ -226,7 +230,8 @@ impl Live {
             Content::Items => bytes.map(|bytes| Output::Items(header.id(), bytes)),
             Content::Slice(_) => bytes.map(|bytes| Output::Slice(header.clone(), bytes)),
             Content::Recipe { block, .. } => {
-                let is_wanted = self.transfers.on_recipe(cx.now, block.id(), bytes.is_some());
+                let is_wanted = self.transfers.on_recipe(cx.now, block.id(), bytes.is_some())
+                    || self.follower.on_draft(cx.now, block.id().root, bytes.is_some());
                 bytes.filter(|_| is_wanted).map(|bytes| Output::Recipe(Box::new(*block), bytes))
             }
         };
@@ -242,7 +247,13 @@ impl Live {
             Some(_)
                 if self.catalog.get(id).is_none_or(|record| record.stage == Stage::HasVerdict) => {}
             Some(block) => self.on_rebuilt(id, &Verdict::Available(block)),
-            None => self.transfers.on_drafted(&mut self.cx, id, None, env!(self)),
+            None => self.on_drafted(id, None),
         }
+    }
+
+    /// A draft needs so many parity chunks, or is of no use. A follower is sent none.
+    pub(super) fn on_drafted(&mut self, id: BlockId, need: Option<u32>) {
+        self.follower.on_draft(self.cx.now, id.root, need == Some(0));
+        self.transfers.on_drafted(&mut self.cx, id, need, env!(self));
     }
 }

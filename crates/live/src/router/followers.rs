@@ -15,7 +15,7 @@ use crate::seam::Report;
 use crate::serving::{Source, Supply, is_guest};
 use crate::signal::Alias;
 use crate::wire::relay::{Path, Portion, Relay, Stripes, mark_of};
-use crate::wire::{Control, Deputy, List, Message, Packet};
+use crate::wire::{Deputy, List, Message, Packet};
 use crate::{BlockId, Dropped, FollowerId, Input, Offence, Output, PeerId, Purpose, Time};
 
 /// A follower that asks for headers first hears of so many live blocks at most, the newest. With the shortest slots
@@ -100,7 +100,7 @@ impl Live {
             },
             Message::WatchRoot(root) => self.offer_to(id, BlockId::of_root(root)),
             Message::Control(message) => {
-                if !matches!(*message, Control::Tips { .. }) {
+                if !message.is_for_trees() {
                     self.serving.report_link(&mut self.cx, id);
                 }
                 self.cx.report(Report::Message(id.connection(), message));
@@ -110,19 +110,20 @@ impl Live {
     }
 
     fn on_follow(&mut self, id: FollowerId, block: BlockId, portion: &Portion) {
-        let cx = &mut self.cx;
         if let Some(blob) = self.catalog.blob(block) {
-            if blob.is_slice() {
+            if blob.is_slice()
+                || blob.header.content().block().is_some_and(|it| self.is_compressed(it.id()))
+            {
                 let named = (&Label::Blob(blob.header.clone()), blob.alias);
-                self.serving.on_follow(cx, id, named, Some(blob.seen_at), portion);
+                self.serving.on_follow(&mut self.cx, id, named, Some(blob.seen_at), portion);
             }
         } else if let Some(record) = self.catalog.get(block) {
             // The rest of a block that has come short must not wait behind all later ones.
             let is_live = record.may_flow(&self.peers.members)
-                || (record.is_scheduled && cx.now - record.seen_at < STILL_LIVE);
+                || (record.is_scheduled && self.cx.now - record.seen_at < STILL_LIVE);
             let (named, live_since) =
                 ((&record.label, record.alias), is_live.then_some(record.seen_at));
-            self.serving.on_follow(cx, id, named, live_since, portion);
+            self.serving.on_follow(&mut self.cx, id, named, live_since, portion);
         } else {
             // The block's record has gone since it was announced. The root can still be served.
             self.offer_to(id, block);
@@ -173,14 +174,23 @@ impl Live {
         }
     }
 
-    /// Announces a new block or slice to those that subscribe to it, and begins their feeds. This node's own are only
-    /// announced: their cap is for the validators, and followers have others cover its stripes.
+    /// True if followers get this block as its recipe. A proposer's cap has nothing left for that.
+    pub(super) fn is_compressed(&self, block: BlockId) -> bool {
+        block.proposer != self.peers.members.key() && self.catalog.compression_of(block).is_some()
+    }
+
+    /// Announces a new block or blob to those that subscribe to it, and begins their feeds. This node's own are only
+    /// announced: their cap is for the validators, and followers have others cover its stripes. So is a block whose recipe is pushed.
     pub(super) fn push_to_followers(&mut self, (label, alias): (Label, Alias)) {
         let block = label.id();
-        self.serving.on_block(self.cx.now, &label);
+        let is_replaced = self.is_compressed(block);
+        if !is_replaced {
+            self.serving.on_block(self.cx.now, &label);
+        }
         for id in Vec::from_iter(self.serving.ids()) {
             if self.is_for(id, block) && self.serving.is_subscribed(id, &block.proposer) {
                 if block.proposer != self.peers.members.key()
+                    && !is_replaced
                     && let Some(pushing) = self.serving.push(&self.cx, id, (&label, alias))
                 {
                     self.send_about(id, alias, pushing);
@@ -296,7 +306,9 @@ impl Live {
         let delay = rtts().sum::<Duration>() / (2 * rtts().count().max(1) as u32);
         let marks = List(vec![mark_of(&self.peers.members.key())]);
         let path = Path { marks, delay_ms: delay.as_millis() as u16, queue_ms: 0 };
-        match self.has_sources() {
+        // A joiner or a leaver is in no lane, and gets no live block.
+        let members = &self.peers.members;
+        match self.has_sources() && members.current_epoch().find(&members.key()).is_some() {
             true => Supply { stripes: Stripes::ALL, path, is_validator: true, uplink },
             false => Supply { is_validator: true, uplink, ..Supply::default() },
         }

@@ -270,7 +270,7 @@ impl Live {
             Input::Written { slot, bytes, cut } => self.on_written(slot, bytes, cut),
             Input::Slice(slot, slice, blob) => self.on_cut(slot, slice, blob),
             Input::Kept(blob) => self.transfers.on_kept(cx, blob),
-            Input::Drafted(block, need) => self.transfers.on_drafted(cx, block, need, env!(self)),
+            Input::Drafted(block, need) => self.on_drafted(block, need),
             Input::Assembled(id, block) => self.on_assembled(id, block),
             Input::Rebuilt(id, verdict) => self.on_rebuilt(id, &verdict),
             Input::Falsify { up, down } => self.peers.capacity.falsify(up, down),

@@ -84,6 +84,7 @@ impl Live {
         seam::Links {
             all,
             of_trees,
+            are_stand_ins: false,
             dial_budget: if self.is_follower() { 0 } else { dials },
             is_capped: self.egress.is_capped(),
             arriving: self.transfers.arriving().chain(self.follower.arriving()).collect(),

@@ -121,25 +121,24 @@ impl Live {
     }
 }
 
-/// Slices between an upstream and its followers.
+/// Slices and recipes between an upstream and its followers.
 impl Live {
-    pub(super) fn on_upstream_slice(
-        &mut self,
-        from: PeerId,
-        alias: Alias,
-        header: Arc<BlobHeader>,
-    ) {
+    pub(super) fn on_upstream_blob(&mut self, from: PeerId, alias: Alias, header: Arc<BlobHeader>) {
         let id = header.id();
         let judged = self.at_cost_of(from, id, |live| live.admit_blob(&header));
+        self.route();
+        let block = header.content().block().map(|it| it.id());
         let is_wanted = self.catalog.blob(id).is_some_and(|it| !it.is_rebuilt)
-            && self.follower.has_room_for_slice(id);
+            && block.is_none_or(|it| self.is_new(it))
+            && self.follower.has_room_for_blob(id);
         let upstream = &mut self.follower.upstreams[from.index()];
         upstream.asks.on_alias(alias, id, is_wanted);
         if judged == Err(Refusal::Forged) {
             upstream.ban(&mut self.cx, Offence::BadHeader);
         } else if is_wanted && !upstream.is_asked_for(id.root) {
-            let label = Label::Blob(header);
-            self.follower.ask(&mut self.cx, from, (alias, &label), Reason::Slice, false);
+            let (label, reason) =
+                (Label::Blob(header), block.map_or(Reason::Slice, |it| Reason::Recipe(it.root)));
+            self.follower.ask(&mut self.cx, from, (alias, &label), reason, false);
         } else {
             self.follower.decline(&self.cx, from, alias, id);
         }
@@ -161,7 +160,7 @@ impl<'a> SliceSources<'a> {
             !self.ahead.is_confirmed(id)
                 || room < self.streams.waiting_bytes(id.slot) + FIXED_COST_BYTES
         });
-        match self.transfers.blob(id).or_else(|| self.follower.slice(id)) {
+        match self.transfers.blob(id).or_else(|| self.follower.blob(id)) {
             Some(held) if !is_reserved && held.has_verdict() => Source::Whole(held),
             Some(held) if !is_reserved => Source::Arriving(held),
             _ => Source::Nothing,

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use swell_codec::Verdict;
+
 use super::Live;
 use crate::catalog::{Refusal, Stage};
 use crate::egress::WINDOW;
@@ -10,11 +12,12 @@ use crate::follower::Reason;
 use crate::label::Label;
 use crate::seam::Report;
 use crate::signal::Alias;
-use crate::wire::{Control, Deputy, Message, Packet};
-use crate::{BlockId, Confidence, Dropped, Header, Input, Offence, PeerId, Purpose};
+use crate::wire::{Deputy, Message, Packet};
+use crate::{BlockId, Confidence, Content, Dropped, Header, Input, Offence, PeerId, Purpose};
 
 impl Live {
-    pub(super) fn is_follower(&self) -> bool {
+    /// True if this node has upstreams.
+    pub fn is_follower(&self) -> bool {
         !self.config.upstreams.is_empty()
     }
 
@@ -61,8 +64,8 @@ impl Live {
                     self.follower.on_relay(&mut self.cx, from, *message, &self.peers.members)
                 }
                 Message::Announce(alias, header) => self.on_upstream_header(from, alias, *header),
-                Message::AnnounceBlob(alias, header) if header.content().slice().is_some() => {
-                    self.on_upstream_slice(from, alias, header)
+                Message::AnnounceBlob(alias, header) if *header.content() != Content::Items => {
+                    self.on_upstream_blob(from, alias, header)
                 }
                 Message::AnnounceRoot(alias, root) => {
                     let held =
@@ -72,9 +75,9 @@ impl Live {
                     upstream.asks.on_alias(alias, BlockId::of_root(root), label.is_some());
                     label.into_iter().for_each(|label| self.follow(from, (alias, &label), false));
                 }
-                // Custody relies on what upstreams say, so it hears only those that the operator has named. Tips are signed.
+                // Custody relies on what upstreams say, so it hears only those that the operator has named.
                 Message::Control(message)
-                    if !matches!(*message, Control::Tips { .. })
+                    if !message.is_for_trees()
                         && !self.follower.upstreams[from.index()].is_named() => {}
                 Message::Control(message) => self.cx.report(Report::Message(from, message)),
                 message => self.on_certifying(from, &message),
@@ -83,6 +86,14 @@ impl Live {
         match packet.piece {
             Some(piece) => self.follower.on_piece(&mut self.cx, from, piece, sample),
             None => self.cx.counters.received_bytes.add(Purpose::Control, sample.bytes),
+        }
+        self.adopt_small_blocks();
+    }
+
+    fn adopt_small_blocks(&mut self) {
+        while let Some((id, block)) = self.follower.take_whole() {
+            self.route();
+            self.on_rebuilt(id, &Verdict::Available(block));
         }
     }
 
@@ -120,7 +131,7 @@ impl Live {
     }
 
     /// True if this block is live and has no verdict.
-    fn is_new(&self, id: BlockId) -> bool {
+    pub(super) fn is_new(&self, id: BlockId) -> bool {
         let record = self.catalog.get(id);
         record.is_some_and(|it| it.may_flow(&self.peers.members) && it.stage != Stage::HasVerdict)
     }
@@ -139,6 +150,7 @@ impl Live {
                 self.on_upstream_header(from, alias, header);
             }
         }
+        self.adopt_small_blocks();
     }
 
     pub(super) fn find_at_upstreams(&mut self) {
@@ -184,7 +196,7 @@ impl Live {
             if self.peers.capacity.up_confidence() != Confidence::Measured {
                 self.peers.capacity.guess(Some(self.follower.guess_uplink(&self.cx)), None);
             }
-            self.follower.tend_slices(&self.cx, |id| self.catalog.awaits_block(id));
+            self.follower.tend_blobs(&self.cx, |id| self.catalog.awaits_block(id));
             let is_ordered = |root| self.fetches.get(root).is_some();
             self.follower.tend(&mut self.cx, &self.peers.members, is_ordered);
         }

@@ -154,6 +154,7 @@ impl Child {
                 Source::Nothing => None,
                 Source::Arriving(held) => feed.next(held, false),
                 Source::Whole(held) => feed.next(held, true),
+                Source::Disk if feed.is_whole() => None,
                 Source::Disk if reader.waits_for.or(owners[kind]).is_some_and(|it| it != root) => {
                     None
                 }

@@ -2,6 +2,7 @@
 //!
 //! A feed owes a number of chunks, never more than k. It takes them from its stripes as they come, lowest first. A node
 //! that has the whole block but not those chunks, as on a disk, makes up the number from the highest that it has.
+//! The feed of a small block may owe its segments instead.
 
 use bytes::Bytes;
 use swell_codec::Commitment;
@@ -50,6 +51,8 @@ pub(super) struct Feed {
     quotas: [u32; Stripes::COUNT as usize],
     /// So many more chunks go before those of other followers.
     urgent: u32,
+    /// The segments that it owes, if the block goes whole. It then owes no chunk.
+    segments: Option<Vec<PieceId>>,
 }
 
 impl Feed {
@@ -63,6 +66,14 @@ impl Feed {
         let owed = part.first_parts(layout) + share.whole.chunks(layout).len();
         feed.owed = owed.min(layout.k());
         feed.urgent = if is_urgent { feed.owed * URGENT_PERCENT / 100 } else { 0 };
+        feed
+    }
+
+    /// The feed of a small block that goes whole.
+    pub fn whole(now: Time, named: (&Label, Alias), is_urgent: bool) -> Self {
+        let mut feed = Self::new(now, named, Some(now), Stripes::NONE, &IndexSet::EMPTY);
+        feed.segments = Some(Verified::new(feed.commitment).segments().collect());
+        feed.urgent = if is_urgent { feed.owed() } else { 0 };
         feed
     }
 
@@ -102,6 +113,7 @@ impl Feed {
             owed: 0,
             quotas: [layout.n(); _],
             urgent: 0,
+            segments: None,
         }
     }
 
@@ -110,7 +122,11 @@ impl Feed {
     }
 
     pub fn owed(&self) -> u32 {
-        self.owed
+        self.segments.as_ref().map_or(self.owed, |it| it.len() as u32)
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.segments.is_some()
     }
 
     /// True if it goes before the feeds of followers that pass nothing on.
@@ -126,6 +142,11 @@ impl Feed {
 
     /// The next of the `held` pieces. A group's proof goes before its first chunk.
     pub fn next(&mut self, held: &Verified, is_whole: bool) -> Option<(PieceId, Bytes)> {
+        if let Some(segments) = &mut self.segments {
+            let id = segments.pop_if(|_| held.whole().is_some())?;
+            self.urgent = self.urgent.saturating_sub(1);
+            return Some((id, held.get(id)?));
+        }
         let index = self.next_chunk(held, is_whole)?;
         let group = held.layout().group_of(index);
         let id = if self.proofs.insert(group) {
@@ -171,6 +192,10 @@ impl Feed {
     pub fn on_lost(&mut self, id: PieceId) {
         let layout = self.commitment.layout();
         let chunks = match id {
+            PieceId::Chunk(index) if u32::from(index) >= layout.n() => {
+                let segments = self.segments.as_mut().filter(|it| !it.contains(&id));
+                return segments.into_iter().for_each(|it| it.push(id));
+            }
             PieceId::Chunk(index) => u32::from(index)..u32::from(index) + 1,
             PieceId::Proof(group) => {
                 self.proofs.remove(group.into());

@@ -43,7 +43,7 @@ use crate::links::{Link, Requests};
 use crate::seam::Report;
 use crate::signal::Alias;
 use crate::transfers::Verified;
-use crate::wire::relay::{Portion, Referral, Relay, Stripes, Subscription};
+use crate::wire::relay::{Portion, Referral, Relay, Small, Stripes, Subscription};
 use crate::wire::{Message, Packet};
 use crate::{
     BlockId, Config, Dropped, FollowerId, IndexSet, Newcomer, Output, PeerId, PublicKey, Time,
@@ -299,14 +299,17 @@ impl Serving {
     /// before the announcement. A follower that is behind is pushed nothing, and asks for what it can take.
     pub fn push(&mut self, cx: &Cx, id: FollowerId, named: (&Label, Alias)) -> Option<Message> {
         let (share, is_relay) = self.seats.share(id, &named.0.proposer()?);
+        let small =
+            self.seats.claim(id).filter(|_| named.0.is_small()).map(|it| it.subscription.small);
         let child = self.child(id).filter(|it| it.feeds.len() < MAX_FEEDS * cx.scale)?;
         let has_root = child.feeds.iter().any(|feed| feed.id.root == named.0.id().root);
-        if share.stripes().is_empty() || has_root {
-            return None;
-        }
-        let feed = Feed::pushed(cx.now, named, share, is_relay);
-        let message =
-            Relay::Pushing { alias: named.1, stripes: share.stripes(), count: feed.owed() };
+        let (feed, stripes) = match small.unwrap_or_default() {
+            _ if share.stripes().is_empty() || has_root => return None,
+            Small::Striped => (Feed::pushed(cx.now, named, share, is_relay), share.stripes()),
+            Small::Whole => (Feed::whole(cx.now, named, is_relay), Stripes::NONE),
+            Small::Announced => return None,
+        };
+        let message = Relay::Pushing { alias: named.1, stripes, count: feed.owed() };
         child.open(feed);
         Some(message.into())
     }

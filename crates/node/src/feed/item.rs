@@ -86,6 +86,8 @@ pub enum GapReason {
     Invalid,
     /// The block was deleted before this reader came to it.
     Expired,
+    /// The disk has lost the block, and no peer in reach had it. The feed does not give it again, but a get may find it later.
+    Lost,
 }
 
 /// Slots that expired while this node was stopped or cut off. It cannot say whether they had blocks.

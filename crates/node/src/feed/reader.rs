@@ -97,7 +97,8 @@ impl Node {
         })
     }
 
-    /// The item for an entry. A block that the disk has lost is waited for, since custody fetches it again.
+    /// The item for an entry. A block that the disk has lost is waited for, since custody fetches it again. It is a gap
+    /// once the node has been ready for [`PATIENCE`], and has not found it.
     async fn item_of(
         self,
         entry: FeedEntry,
@@ -119,6 +120,7 @@ impl Node {
         let get = BlockQuery { is_trusted, evidence_patience, ..BlockQuery::new(root, Some(slot)) };
         // A get finds the newest block in memory. But gets of others go one at a time, and 10 ms apart.
         let mut read = if is_newest { None } else { self.rebuild(root).await };
+        let mut unready_at = Instant::now();
         loop {
             let outcome = match read.take() {
                 Some(outcome) => Ok(outcome),
@@ -135,8 +137,15 @@ impl Node {
                 Ok(Outcome::Expired) => return gap(block, GapReason::Expired),
                 Err(error @ Error::LeftSet) => return Err(error),
                 Err(error) if !error.is_transient() => return Err(error),
-                _ => sleep(RETRY_PAUSE).await,
+                _ if !self.readiness().await.is_ok_and(|it| it.is_ok()) => {
+                    unready_at = Instant::now()
+                }
+                Ok(Outcome::Missing) if unready_at.elapsed() >= PATIENCE => {
+                    return gap(block, GapReason::Lost);
+                }
+                _ => {}
             }
+            sleep(RETRY_PAUSE).await;
         }
     }
 

@@ -231,7 +231,10 @@ impl Directory {
                 }
                 self.probe(now);
             }
-            Input::Found(record) if self.searches.is_lost(&record.key()) => {
+            Input::Found(record)
+                if self.searches.is_lost(&record.key())
+                    || (self.has_lost_relay(members) && members.is_validator(&record.key())) =>
+            {
                 self.take(now, None, *record);
             }
             Input::Found(_) => self.events.ignored += 1,
@@ -409,6 +412,11 @@ impl Directory {
     fn is_cut_off(&self) -> bool {
         let is_source = |(&peer, it): (_, &Neighbour)| it.is_live && FollowerId::of(peer).is_none();
         !self.config.upstreams.is_empty() && !self.neighbours.iter().any(is_source)
+    }
+
+    /// True for a follower that is cut off from an upstream that is no validator. It then looks up validators too.
+    fn has_lost_relay(&self, members: &Membership) -> bool {
+        self.is_cut_off() && self.searches.lost().any(|key| !members.is_validator(key))
     }
 
     /// A follower has links only to its upstreams. If those cannot say where one of them is, it asks the validators.

@@ -191,6 +191,14 @@ impl Searches {
         let others = Vec::from_iter(self.validators(members).filter(|key| !self.is_lost(key)));
         let turns = self.cursor..self.cursor + LOOKUPS.min(others.len());
         self.cursor = turns.end;
-        turns.map(|turn| Output::LookUp(others[turn % others.len()], subject)).collect()
+        let at = |turn: usize| others[turn % others.len()];
+        let lookups = turns.clone().map(|turn| Output::LookUp(at(turn), subject));
+        // Only a relay's own upstreams have its record, and they may have moved with it. So each validator is also asked
+        // where another is, and a different one in each pass through the roster.
+        let is_stranded = is_cut_off && !members.is_validator(&subject) && others.len() > 1;
+        let of_others = turns.filter(|_| is_stranded).map(|turn| {
+            Output::LookUp(at(turn), at(turn + 1 + turn / others.len() % (others.len() - 1)))
+        });
+        lookups.chain(of_others).collect()
     }
 }

@@ -1,7 +1,7 @@
 //! Lets a follower do without a chain. It learns slots, proposers and validator sets from signed *tips*.
 //!
 //! Any node signs tips while somebody asks for them ([`own`]). A node asks its sources for the tips of the keys that
-//! it or its children want, and passes each on to those that have asked ([`relay`]). So tips reach a follower even
+//! it or its children want, and passes each on to those that have asked ([`sending`]). So tips reach a follower even
 //! if it has no link to their signer, and a network in which nobody asks sends nothing of this.
 //!
 //! A relay can withhold a tip, and cannot change one. [`trust`] says whose tips are enough, and [`fetch`] gets a set
@@ -10,21 +10,21 @@
 mod board;
 mod fetch;
 mod own;
-mod relay;
+mod sending;
 mod trust;
 
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use swell_types::seam::{Links, Report};
-use swell_types::wire::Control;
-use swell_types::wire::tips::{SetName, Tips as Message};
+use swell_types::wire::tips::{MAX_SIGNERS, SetName, Tips as Message};
+use swell_types::wire::{Control, List};
 use swell_types::{Config, FollowerId, Membership, PeerId, PublicKey, Slot, Time};
 
 use self::board::Board;
 use self::own::Own;
-use self::relay::Relay;
 use self::trust::Trust;
+use crate::relay::{Node, Relay};
 
 /// Something that the driver has done for the tips.
 #[derive(Clone, Debug)]
@@ -68,7 +68,11 @@ struct Cx<'a> {
     orders: &'a mut VecDeque<Order>,
 }
 
-impl Cx<'_> {
+impl<'a> Cx<'a> {
+    fn node(&self) -> Node<'a> {
+        Node { now: self.now, config: self.config, members: self.members }
+    }
+
     fn send(&mut self, peer: PeerId, message: Message) {
         self.orders.push_back(Order::Send(peer, message));
     }
@@ -84,7 +88,7 @@ pub struct Tips {
     config: Config,
     board: Board,
     own: Own,
-    relay: Relay,
+    relay: Relay<sending::Sent>,
     /// Only a follower that trusts its upstreams has this.
     trust: Option<Trust>,
     orders: VecDeque<Order>,
@@ -98,7 +102,7 @@ impl Tips {
         Self {
             board: Board::default(),
             own: Own::new(&config, now),
-            relay: Relay::default(),
+            relay: Relay::new(MAX_SIGNERS),
             trust: is_trusting.then(|| Trust::new(now)),
             orders: VecDeque::new(),
             due_at: Time::NEVER,
@@ -149,8 +153,11 @@ impl Tips {
     fn on_tick(&mut self, now: Time, members: &Membership, links: &Links) {
         let cx = &mut Cx { now, config: &self.config, members, orders: &mut self.orders };
         let own = self.trust.as_mut().map_or_else(BTreeSet::new, |it| it.signers(cx, &self.board));
-        let wanted = self.relay.on_tick(cx, links, &own, &self.board);
-        self.board.keep_only(|key| wanted.contains(key) || *key == members.key());
+        let wishes = self.relay.on_tick(cx.node(), links, &own, |key| self.board.hears(now, key));
+        for (peer, signers) in wishes.requests {
+            cx.send(peer, Message::Want { signers: List(signers) });
+        }
+        self.board.keep_only(|key| wishes.keys.contains(key) || *key == members.key());
         if let Some(trust) = &mut self.trust {
             trust.decide(cx, &self.board, self.relay.sources());
         }
@@ -165,7 +172,14 @@ impl Tips {
         let cx = &mut Cx { now, config: &self.config, members, orders: &mut self.orders };
         match message {
             Message::Want { signers } => {
-                self.relay.on_want(cx, peer, &signers.0);
+                let wanted = signers
+                    .0
+                    .iter()
+                    .map(|key: &PublicKey| {
+                        (*key, self.relay.sent(peer, key).copied().unwrap_or_default())
+                    })
+                    .collect();
+                self.relay.on_want(cx.node(), peer, wanted);
                 self.own.describe(cx);
             }
             Message::Latest { tips } => {
@@ -203,7 +217,7 @@ impl Tips {
         let may_sign = self.relay.is_wanted(members.key()) && !self.lacks_tips(now, members);
         let cx = &mut Cx { now, config: &self.config, members, orders: &mut self.orders };
         let sign_at = if may_sign { self.own.sign(cx, &mut self.board) } else { Time::NEVER };
-        self.due_at = sign_at.min(self.relay.send(cx, &self.board));
+        self.due_at = sign_at.min(sending::send(cx, &mut self.relay, &self.board));
     }
 
     pub fn deadline(&self) -> Time {

@@ -16,8 +16,8 @@ use swell_types::{Epoch, Membership, PeerId, PublicKey, Slot, Time};
 
 use super::board::{Board, Voice};
 use super::fetch::Fetcher;
-use super::relay::PATIENCE;
 use super::{Cx, Output};
+use crate::relay::PATIENCE;
 
 /// So many validators are drawn. They hold over a third of 35 equal stakes.
 const DRAWN: usize = 12;

@@ -52,8 +52,10 @@ pub enum Report {
 pub struct Links {
     /// Every link, in the order of peers.
     pub all: Vec<Link>,
-    /// The links of the followers' trees that are not among those. Only tips are reported from them.
+    /// The links of the followers' trees that are not among those. Only tips and bulletins are reported from them.
     pub of_trees: Vec<Link>,
+    /// True if a follower hears its upstreams only by their bulletins, which answer no search.
+    pub are_stand_ins: bool,
     /// How many more dials the uplink and the proposer's cap allow before the next tick.
     pub dial_budget: usize,
     /// True while the proposer's cap leaves little room for messages.

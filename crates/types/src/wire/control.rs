@@ -1,6 +1,7 @@
 //! The messages that the live path carries for other parts.
 
 use super::addresses::Addresses;
+use super::bulletins::Bulletins;
 use super::lookup::Lookup;
 use super::repair::Repair;
 use super::signing::Signing;
@@ -20,6 +21,8 @@ wire_enum! {
         3 => Addresses { message: Addresses },
         /// About where the chain stands, for followers that no chain tells.
         4 => Tips { message: Tips },
+        /// What a named upstream tells the followers that it has no place for.
+        5 => Bulletins { message: Bulletins },
     }
 }
 
@@ -32,6 +35,12 @@ impl Control {
             Self::Signing { message } => message.price(),
             Self::Addresses { message } => message.price(),
             Self::Tips { message } => message.price(),
+            Self::Bulletins { message } => message.price(),
         }
+    }
+
+    /// True if it may come from any node of the followers' trees, since all that it states is signed.
+    pub fn is_for_trees(&self) -> bool {
+        matches!(self, Self::Tips { .. } | Self::Bulletins { .. })
     }
 }

@@ -8,6 +8,7 @@
 //! and the last fields that it does not know. A change that both ends must have is a [`Feature`].
 
 pub mod addresses;
+pub mod bulletins;
 mod certify;
 mod control;
 mod deputy;

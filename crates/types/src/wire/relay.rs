@@ -19,6 +19,9 @@ pub const MAX_REFERRALS: usize = 24;
 /// The first parts of any so many stripes rebuild a block. The other two are a margin of a seventh.
 const ENOUGH: u32 = 14;
 
+/// A block of up to this length is *small*. Its stripes would take 80 packets, and its own bytes take 12 at most.
+pub const MAX_SMALL_BYTES: u64 = 16_384;
+
 /// A set of stripes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stripes(pub u16);
@@ -200,6 +203,20 @@ wire_enum! {
     }
 }
 
+wire_enum! {
+    /// What a source pushes of a [small](MAX_SMALL_BYTES) block.
+    #[derive(Copy, Default)]
+    pub enum Small {
+        /// Its share, as of any other block.
+        #[default]
+        0 => Striped,
+        /// The block's own bytes, once it has checked them.
+        1 => Whole,
+        /// Nothing, since other sources push it whole.
+        2 => Announced,
+    }
+}
+
 wire_struct! {
     /// All that a child wants of one source. It stands until the next.
     #[derive(Default)]
@@ -218,6 +235,8 @@ wire_struct! {
         pub wants_headers: bool,
         /// What the child does for others.
         pub role: Role,
+        /// What is pushed of small blocks.
+        pub small: Small,
     }
 }
 

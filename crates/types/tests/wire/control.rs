@@ -1,6 +1,7 @@
 //! One example of each message of custody, signing and addresses, for the golden vectors.
 
 use swell_types::wire::addresses::{AddressRecord, Addresses};
+use swell_types::wire::bulletins::{self, Bookmark, Bulletin, Bulletins, Change, Head};
 use swell_types::wire::grants::{
     Claim, Fate, Holder, Intent, Offer, Past, Predecessor, Release, Rival, Taken, Terms,
 };
@@ -12,8 +13,15 @@ use swell_types::wire::{Control, List};
 use swell_types::{ChainId, Header, Receipt, SecretKey, Term};
 
 pub fn examples(header: Header, receipt: &Receipt) -> Vec<(&'static str, Control)> {
-    [lookups(header, receipt), repairs(header), signings(header), addresses(), tips(header)]
-        .concat()
+    [
+        lookups(header, receipt),
+        repairs(header),
+        signings(header),
+        addresses(),
+        tips(header),
+        bulletins(header),
+    ]
+    .concat()
 }
 
 fn named<T: Into<Control>>(examples: Vec<(&'static str, T)>) -> Vec<(&'static str, Control)> {
@@ -31,6 +39,27 @@ fn tips(Header { proposer: signer, signature, .. }: Header) -> Vec<(&'static str
         ("Tips::Latest", Tips::Latest { tips }),
         ("Tips::Fetch", Tips::Fetch { fingerprint, offset: 4096 }),
         ("Tips::Part", Tips::Part { fingerprint, offset: 4096, total: 4098, bytes: "]}".into() }),
+    ])
+}
+
+fn bulletins(header: Header) -> Vec<(&'static str, Control)> {
+    let Header { proposer: author, signature, .. } = header;
+    let next = |body| Bulletins::Next {
+        bulletin: Box::new(Bulletin { author, log: 8000, time_ms: 9000, body, signature }),
+    };
+    let notes = List(vec![Lookup::PastSets { first_slots: List(vec![256]) }]);
+    let summary = Summary { slot: 300, ..Default::default() };
+    let head = Box::new(Head { first: 2, next: 5, end: Sequel::End, summary, notes });
+    let changes =
+        vec![Change::Listed { header, state: 700, set: 256 }, Change::Gone { block: header.id() }];
+    let authors = List(vec![(author, Bookmark { log: 8000, next: 4 })]);
+    named(vec![
+        ("Bulletins::Want", Bulletins::Want { authors }),
+        ("Bulletins::Next", next(bulletins::Body::Head { head })),
+        (
+            "Bulletins::Next, a page",
+            next(bulletins::Body::Page { number: 4, changes: List(changes) }),
+        ),
     ])
 }
 

@@ -108,6 +108,7 @@ fn example_packets(header: Header, receipt: &Receipt) -> Vec<(&'static str, Pack
     let portion = Portion { count: 300, stripes, held: (3..9).into() };
     let share = Share { part: stripes, whole: Stripes::only(4) };
     let subscription = Subscription {
+        small: swell_types::wire::relay::Small::Whole,
         number: 2,
         seated: share,
         limit: 9,

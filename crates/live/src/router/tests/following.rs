@@ -127,6 +127,11 @@ fn hand((to, index, count): (usize, usize, usize)) -> (usize, Stripes) {
     (to, Stripes::ALL.deal(index, count))
 }
 
+/// The header of a block that is too long to go whole.
+fn striped(slot: Slot) -> Header {
+    Sample::new(slot, 32).header
+}
+
 #[test]
 fn a_block_comes_in_stripes() {
     let (mut rig, block) = (Rig::new(), Sample::new(SLOT, 32));
@@ -205,7 +210,7 @@ fn only_so_many_chunks_wait_for_their_proofs() {
 fn the_proposer_gets_no_stripe() {
     let mut rig = Rig::of(config(PeerId(99)), [11, PROPOSER.0, 13]);
     rig.run(HOUSEKEEPING);
-    [1, 0, 2].into_iter().for_each(|from| rig.announce(from, ALIAS, header(SLOT)));
+    [1, 0, 2].into_iter().for_each(|from| rig.announce(from, ALIAS, striped(SLOT)));
     let [(0, first), (2, second)] = rig.stripes()[..] else { panic!("{:?}", rig.stripes()) };
     assert_eq!((first | second, first & second), (Stripes::ALL, Stripes::NONE));
 }
@@ -214,7 +219,7 @@ fn the_proposer_gets_no_stripe() {
 fn an_upstream_that_is_away_gets_no_stripe() {
     let mut rig = Rig::new();
     rig.handle(Input::Disconnected(PeerId(1)));
-    [2, 0].into_iter().for_each(|from| rig.announce(from, ALIAS, header(SLOT)));
+    [2, 0].into_iter().for_each(|from| rig.announce(from, ALIAS, striped(SLOT)));
     assert_eq!(rig.stripes(), [(2, 1, 2), (0, 0, 2)].map(hand));
 }
 
@@ -238,7 +243,7 @@ fn a_false_header_or_piece_costs_its_sender_the_link_for_a_while() {
 #[test]
 fn a_header_that_comes_before_its_slot_waits_for_it() {
     let mut rig = Rig::new();
-    rig.announce(0, ALIAS, header(SLOT + 3));
+    rig.announce(0, ALIAS, striped(SLOT + 3));
     assert!(rig.stripes().is_empty());
     rig.handle(News::Slot(SLOT + 1));
     assert_eq!(rig.stripes().len(), 1);
@@ -540,5 +545,23 @@ fn a_block_that_its_disk_has_lost_is_fetched_and_saved_again() {
         rig.run(ms(30_000));
         rig.handle(News::Lost(block.id(), set(0..64)));
         rig.run(ms(3000));
+    }
+}
+
+#[test]
+fn a_small_block_is_taken_whole_if_it_has_its_root_and_otherwise_asked_for() {
+    for is_true in [true, false] {
+        let (mut rig, bytes) = (Rig::new(), vec![7; 1000]);
+        let block = Sample::of(SLOT, swell_codec::encode(bytes.clone().into()).unwrap());
+        rig.run(HOUSEKEEPING);
+        (0..3).for_each(|from| rig.announce(from, ALIAS, block.header));
+        let segment = PieceId::Chunk(block.layout().n() as u16);
+        let bytes = if is_true { bytes } else { vec![8; 1000] }.into();
+        rig.give(0, Piece { id: segment, bytes, ..block.piece(PieceId::Chunk(0), Hop::Relay) });
+        let bans = pick!(rig.outputs, Job::Event(Event::Banned(peer, _)) => peer.0);
+        assert_eq!((bans.is_empty(), rig.follower.lacks(block.id().root)), (is_true, !is_true));
+        assert!(rig.stripes().is_empty());
+        rig.run(ms(600));
+        assert_eq!(rig.stripes().is_empty(), is_true);
     }
 }

@@ -1,0 +1,225 @@
+//! Who has asked this node for which keys' signed statements, and whom it has asked in turn. Tips and bulletins each have one.
+//!
+//! A key's statements are asked of that key, if it is linked. Otherwise a follower asks two of its sources, and moves on
+//! while any key is silent. A validator asks only the key itself and dials nobody, and it gives other validators only
+//! its own statements. So a stranger's wishes cost the validators one hop, on links that they have anyway.
+//!
+//! Nothing is queued for a child. It gets what it lacks of each key whenever its link has room.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use swell_types::bucket::Bucket;
+use swell_types::seam::Links;
+use swell_types::{Config, FollowerId, Membership, PeerId, PublicKey, Time};
+
+/// Tips and bulletins each take so much of the 200 requests a second that a link allows.
+const PRICE_PER_S: f64 = 80.0;
+const BURST: Duration = Duration::from_millis(250);
+/// A child whose allowance is used up is looked at again after this long.
+pub const RETRY: Duration = Duration::from_millis(25);
+/// A link with this many messages waiting is sent nothing.
+const MAX_BACKLOG: usize = 32;
+/// The statements of keys that are not linked come through so many sources.
+const RELAYS: usize = 2;
+/// While a key is silent, one of those is replaced this often.
+pub const PATIENCE: Duration = Duration::from_secs(2);
+/// A source that has sent a forgery is not listened to for this long.
+const DISTRUST: Duration = Duration::from_secs(10);
+
+/// The node that a relay is a part of, at one moment.
+#[derive(Clone, Copy)]
+pub struct Node<'a> {
+    pub now: Time,
+    pub config: &'a Config,
+    pub members: &'a Membership,
+}
+
+impl Node<'_> {
+    fn is_follower(&self) -> bool {
+        !self.config.upstreams.is_empty()
+    }
+
+    /// The link on which a key itself would be asked.
+    pub fn link_to(&self, key: &PublicKey) -> Option<PeerId> {
+        let named = self.config.upstreams.iter().position(|it| it == key);
+        if self.is_follower() { named.map(|at| PeerId(at as u32)) } else { self.members.find(key) }
+    }
+}
+
+pub struct Child<Sent> {
+    /// Each key that it wants, and what it has been sent of that.
+    pub wanted: BTreeMap<PublicKey, Sent>,
+    pub allowance: Bucket,
+    is_clogged: bool,
+    /// Its keys take turns from this one on.
+    pub next: PublicKey,
+}
+
+impl<Sent> Child<Sent> {
+    pub fn in_turn(&self) -> impl Iterator<Item = (&PublicKey, &Sent)> {
+        self.wanted.range(self.next..).chain(self.wanted.range(..self.next))
+    }
+}
+
+#[derive(Default)]
+struct Asked {
+    keys: Vec<PublicKey>,
+    /// True if the request must go again, though its keys are the same.
+    is_due: bool,
+    distrusted_until: Time,
+}
+
+/// What a relay wants after a tick.
+pub struct Wishes {
+    pub keys: BTreeSet<PublicKey>,
+    /// The requests that have changed. Each replaces the last one to its peer.
+    pub requests: Vec<(PeerId, Vec<PublicKey>)>,
+}
+
+pub struct Relay<Sent> {
+    most_keys: usize,
+    children: BTreeMap<PeerId, Child<Sent>>,
+    asked: BTreeMap<PeerId, Asked>,
+    /// At a follower, the sources that answer.
+    sources: Vec<PeerId>,
+    /// The position of the first relay among them, and when that last moved.
+    turn: (usize, Time),
+}
+
+impl<Sent> Relay<Sent> {
+    pub fn new(most_keys: usize) -> Self {
+        let (children, asked, sources, turn) = Default::default();
+        Self { most_keys, children, asked, sources, turn }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.children.is_empty() && self.asked.is_empty()
+    }
+
+    pub fn has_children(&self) -> bool {
+        !self.children.is_empty()
+    }
+
+    /// The children whose links have room.
+    pub fn open_children(&mut self) -> impl Iterator<Item = (PeerId, &mut Child<Sent>)> {
+        self.children.iter_mut().filter(|it| !it.1.is_clogged).map(|(&peer, child)| (peer, child))
+    }
+
+    pub fn is_wanted(&self, key: PublicKey) -> bool {
+        self.children.values().any(|child| child.wanted.contains_key(&key))
+    }
+
+    pub fn sources(&self) -> &[PeerId] {
+        &self.sources
+    }
+
+    pub fn has_asked(&self, now: Time, peer: PeerId, key: PublicKey) -> bool {
+        let asked = self.asked.get(&peer).filter(|it| now >= it.distrusted_until);
+        asked.is_some_and(|it| it.keys.contains(&key))
+    }
+
+    /// Repeats the request to a source at the next tick.
+    pub fn ask_again(&mut self, peer: PeerId) {
+        self.asked.entry(peer).and_modify(|it| it.is_due = true);
+    }
+
+    pub fn on_forgery(&mut self, now: Time, peer: PeerId) {
+        self.asked.entry(peer).and_modify(|it| it.distrusted_until = now + DISTRUST);
+    }
+
+    pub fn on_link_down(&mut self, peer: PeerId) {
+        self.children.remove(&peer);
+        self.asked.remove(&peer);
+        self.sources.retain(|&source| source != peer);
+    }
+
+    /// What a child has been sent of a key.
+    pub fn sent(&self, peer: PeerId, key: &PublicKey) -> Option<&Sent> {
+        self.children.get(&peer)?.wanted.get(key)
+    }
+
+    pub fn on_want(&mut self, node: Node, peer: PeerId, mut wanted: BTreeMap<PublicKey, Sent>) {
+        let is_child = FollowerId::of(peer).is_some();
+        wanted.retain(|key, _| is_child || (!node.is_follower() && *key == node.members.key()));
+        if wanted.is_empty() {
+            self.children.remove(&peer);
+            return;
+        }
+        let child = self.children.entry(peer).or_insert_with(|| Child {
+            wanted: BTreeMap::new(),
+            allowance: Bucket::new(PRICE_PER_S, BURST),
+            is_clogged: false,
+            next: PublicKey([0; 32]),
+        });
+        child.wanted = wanted;
+    }
+
+    /// Brings the requests to sources up to date, for this node's `own` keys and its children's.
+    pub fn on_tick(
+        &mut self,
+        node: Node,
+        links: &Links,
+        own: &BTreeSet<PublicKey>,
+        hears: impl Fn(&PublicKey) -> bool,
+    ) -> Wishes {
+        let link = |peer| match links.all.binary_search_by_key(&peer, |it| it.peer) {
+            Ok(at) => Some(links.all[at]),
+            Err(_) => links.of_trees.iter().find(|it| it.peer == peer).copied(),
+        };
+        self.asked.retain(|&peer, _| link(peer).is_some());
+        self.children.retain(|&peer, child| {
+            link(peer).inspect(|link| child.is_clogged = link.backlog >= MAX_BACKLOG).is_some()
+        });
+        let all = links.all.iter().chain(&links.of_trees);
+        let sources = all.filter(|it| node.is_follower() && it.is_live).map(|it| it.peer);
+        self.sources = sources.filter(|&peer| FollowerId::of(peer).is_none()).collect();
+        let direct = |key: &PublicKey| {
+            node.link_to(key).filter(|&peer| link(peer).is_some_and(|it| it.is_live))
+        };
+        let keys = self.wanted(own, |key| {
+            *key != node.members.key() && (node.is_follower() || direct(key).is_some())
+        });
+
+        if node.now - self.turn.1 >= PATIENCE {
+            let has_silent = keys.iter().any(|key| direct(key).is_none() && !hears(key));
+            self.turn = (self.turn.0.wrapping_add(has_silent.into()), node.now);
+        }
+        let relays = self.sources.iter().cycle().skip(self.turn.0 % self.sources.len().max(1));
+        let relays = Vec::from_iter(relays.take(RELAYS.min(self.sources.len())).copied());
+        let mut wishes = BTreeMap::from_iter(self.asked.keys().map(|&peer| (peer, Vec::new())));
+        for key in &keys {
+            for peer in direct(key).map_or_else(|| relays.clone(), |peer| vec![peer]) {
+                wishes.entry(peer).or_default().push(*key);
+            }
+        }
+        let mut requests = Vec::new();
+        for (peer, keys) in wishes {
+            let asked = self.asked.entry(peer).or_default();
+            let has_room = link(peer).is_some_and(|it| it.backlog < MAX_BACKLOG);
+            if (asked.keys != keys || asked.is_due) && has_room {
+                (asked.keys, asked.is_due) = (keys.clone(), false);
+                requests.push((peer, keys));
+            }
+        }
+        self.asked.retain(|_, it| !it.keys.is_empty());
+        Wishes { keys, requests }
+    }
+
+    /// This node's own keys, and then its children's by turns, so that none can crowd out the others'.
+    fn wanted(
+        &self,
+        own: &BTreeSet<PublicKey>,
+        may_ask: impl Fn(&PublicKey) -> bool,
+    ) -> BTreeSet<PublicKey> {
+        let mut shares = BTreeMap::<PublicKey, f64>::new();
+        for child in self.children.values() {
+            for key in child.wanted.keys().filter(|key| may_ask(key) && !own.contains(key)) {
+                *shares.entry(*key).or_default() += 1.0 / child.wanted.len() as f64;
+            }
+        }
+        let mut shares = Vec::from_iter(shares);
+        shares.sort_by(|a, b| b.1.total_cmp(&a.1));
+        own.iter().copied().chain(shares.into_iter().map(|it| it.0)).take(self.most_keys).collect()
+    }
+}

@@ -1,0 +1,34 @@
+# Ready without a place
+
+**Problem.** Custody believes only a follower's named upstreams, and heard them only on a link. An entry point has 128 places for strangers, so three of them could make about 300 followers ready. The rest got live blocks, never learnt of one that they had missed, and gave no list.
+
+**Decision.** An upstream signs once what it would tell each follower, and the trees pass that on. [The protocol](../docs/protocol.md#bulletins) has the rules.
+
+| option, judged by reasoning | why not |
+|---|---|
+| believe the sources in the trees | keys are free, so strangers could make a follower ready that lacks blocks |
+| visit the entry points in turn | 32 brief places of 2 s give 10,000 followers one visit in 200 s |
+| tunnel each poll and comparison, with signed answers | 4,000 signatures a second at each entry point |
+| sign a digest of the list, and get the headers from strangers | a follower needs to know that it has *all* of the list. One equivocator makes honest lists differ, and no digest would match for a retention |
+| **sign a log of the list's changes** | built |
+
+The log is append-only, so any node that has read it can serve it, and no request travels up a tree. Its price is memory: each reader holds about 500 bytes for each retained block and upstream.
+
+**Custody has not changed.** A stand-in answers its polls and comparisons from the log, and it sees a link. So every rule on whose word counts stays written once. Tips and bulletins share the choice of whom to ask.
+
+**Freshness rests on wall clocks.** A nonce from each follower, hashed together up the trees as in Roughtime, would need none. But whom a follower asks is no tree, and each hop would add a tick and a proof. So a head counts for 6 s, and is taken to be 1 s older than it says.
+A head that comes on the author's own link corrects a wrong clock. A follower whose clock is slow, that never gets a visit, and whose sources all delay heads by just that error, is ready with news that old.
+
+**Bulletins answer no search.** Strangers could withhold any block, so a follower that has only stand-ins never says *missing*.
+
+Only a public network uses bulletins, and only while a named link is absent or new. No simulation without followers has changed.
+
+# Compressed and small blocks for followers
+
+Followers were pushed plain stripes of every block. If it had a recipe, validators had none of its chunks until they had unpacked that, so followers also lost the cut-through.
+
+A recipe is now pushed in its block's place if it needs no parity and its turn has no other blob. A flag in the header would be exact, but would change what validators send. Known items nearly always come with parity, and a wrong guess costs a follower one round trip.
+
+A small block goes whole from two sources, as pieces. One message would have been less code, but messages are not paced behind the validators' traffic, and a seat holder could draw 16 kB at once.
+
+**Deputies stay.** In a network that is not public a validator admits no key that it has not been told of, so the trees cannot replace them.
