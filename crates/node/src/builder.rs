@@ -46,6 +46,7 @@ pub struct Builder {
     source: Source,
     listen: SocketAddr,
     advertised: Vec<String>,
+    sentries: Vec<String>,
     data_dir: PathBuf,
     genesis_unix_ms: Option<u64>,
     slot: Option<Slot>,
@@ -82,6 +83,7 @@ impl Builder {
             source: Source::Chain,
             listen,
             advertised: Vec::new(),
+            sentries: Vec::new(),
             data_dir: data_dir.into(),
             genesis_unix_ms: None,
             store: Options::default(),
@@ -135,6 +137,7 @@ impl Builder {
         builder.following.other_followers = file.other_followers;
         Ok(builder
             .advertise(&file.advertise)
+            .sentries(&file.sentries)
             .public(roster.public)
             .follow(file.upstreams.clone())
             .followers(file.followers.clone()))
@@ -151,6 +154,13 @@ impl Builder {
     /// prefer them to the roster's address. The node looks up any names itself, and again every few seconds.
     pub fn advertise(mut self, addresses: impl IntoIterator<Item = impl ToString>) -> Self {
         self.advertised.extend(addresses.into_iter().map(|it| it.to_string().trim().into()));
+        self
+    }
+
+    /// Hides this node behind up to four [`Sentry`](crate::Sentry) hosts, each a `host:port`. It then sends only to
+    /// them, and advertises their addresses unless it is given others.
+    pub fn sentries(mut self, addresses: impl IntoIterator<Item = impl ToString>) -> Self {
+        self.sentries.extend(addresses.into_iter().map(|it| it.to_string().trim().into()));
         self
     }
 

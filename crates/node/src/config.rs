@@ -59,6 +59,9 @@ pub struct ConfigFile {
     /// See [`Builder::advertise`](crate::Builder::advertise).
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub advertise: Vec<String>,
+    /// See [`Builder::sentries`](crate::Builder::sentries).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sentries: Vec<String>,
     /// The loopback address of the HTTP API.
     pub api: SocketAddr,
     /// The API's bearer token.
@@ -164,6 +167,7 @@ impl ConfigFile {
             data_dir: "data".into(),
             listen,
             advertise: Vec::new(),
+            sentries: Vec::new(),
             api,
             token_file: "token".into(),
             read_token_file: None,

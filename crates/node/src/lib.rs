@@ -79,6 +79,7 @@ mod publication;
 mod random;
 #[doc(hidden)]
 pub mod reserver;
+mod sentry;
 mod shed;
 mod socket;
 mod start_error;
@@ -107,6 +108,7 @@ pub use handle::{
 };
 pub use items::{BadItems, MAX_ITEM_BYTES};
 pub use publication::Publication;
+pub use sentry::{BadSentries, Sentry};
 pub use socket::{BufferUse, Burst, Received, Route, Socket, UdpSocket};
 pub use start_error::StartError;
 pub use status::Status;

@@ -125,7 +125,7 @@ fn link_confidence(Status { swarm, .. }: &Status) -> IntGaugeVec {
 }
 
 #[rustfmt::skip]
-fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 40] {
+fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 44] {
     let Status { swarm, store, items, .. } = status;
     let provided = swarm.lanes.iter().filter(|lane| lane.provider.is_some()).count();
     let silent = swarm.peers.iter().filter(|peer| peer.silent).count();
@@ -142,6 +142,10 @@ fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 40] {
         ("connections", "Connections that are up", status.connections as f64),
         ("silent_peers", "Connected peers that have stopped answering", silent as f64),
         ("narrow_paths", "Connections on which chunks must be split", status.narrow_paths as f64),
+        ("links_with_spare_path", "Links that have a second path that works", status.paths.with_spare as f64),
+        ("links_on_fallback_path", "Links whose preferred path has failed", status.paths.on_fallback as f64),
+        ("sentries", "The sentries through which this node sends", status.sentries.len() as f64),
+        ("sentries_serving", "Those of them that answer it", status.sentries.iter().filter(|it| it.fault.is_none()).count() as f64),
         ("advertised_addresses", "Addresses in this node's signed record", status.addresses.advertised.len() as f64),
         ("address_records", "Other keys whose address records this node has", status.addresses.records as f64),
         ("address_records_unproven", "Those of them that have answered at none of their addresses", status.addresses.unproven as f64),
@@ -174,7 +178,7 @@ fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 40] {
 }
 
 #[rustfmt::skip]
-fn totals(status: &Status) -> [(&'static str, &'static str, u64); 14] {
+fn totals(status: &Status) -> [(&'static str, &'static str, u64); 16] {
     let (wire, store) = (&status.counters.transport, &status.store);
     [
         ("transport_sent_bytes", "Wire bytes that left the socket", wire.sent_bytes),
@@ -186,6 +190,8 @@ fn totals(status: &Status) -> [(&'static str, &'static str, u64); 14] {
         ("transport_handshakes", "Handshakes that ended in a connection", wire.handshakes),
         ("transport_failed_dials", "Dials that did not", wire.failed_dials),
         ("transport_retries", "Diallers that had to prove their address", wire.retries),
+        ("sentry_forwarded", "Datagrams that its sentries say they have passed on", status.sentries.iter().fold(0, |sum, it| it.forwarded.saturating_add(sum))),
+        ("sentry_dropped", "Datagrams that they say they have dropped, such as junk", status.sentries.iter().fold(0, |sum, it| it.dropped.saturating_add(sum))),
         ("cache_evicted_items", "Known items that made way for newer ones", status.items.cache.evicted_items),
         ("store_damaged_chunks", "Chunks in custody that failed their check", store.damaged_chunks),
         ("store_failed_saves", "Saves that the disk did not take", store.failed_saves),
@@ -195,7 +201,7 @@ fn totals(status: &Status) -> [(&'static str, &'static str, u64); 14] {
 }
 
 #[rustfmt::skip]
-fn families(status: &Status) -> [(&'static str, &'static str, &'static str, Counts); 15] {
+fn families(status: &Status) -> [(&'static str, &'static str, &'static str, Counts); 16] {
     let (all, ItemsStatus { cache, work }) = (status.counters.clone(), &status.items);
     [
         ("sent_bytes", "Wire bytes sent", "purpose", all.sent_bytes),
@@ -204,6 +210,7 @@ fn families(status: &Status) -> [(&'static str, &'static str, &'static str, Coun
         ("offences", "Rejected chunks, proofs, headers and the like", "kind", all.offences),
         ("incidents", "Losses, repairs and changes of provider", "kind", all.incidents),
         ("transport_dropped", "Things that the transport dropped", "reason", fields(all.transport.dropped)),
+        ("path_events", "Paths that joined a link or were refused, and links that changed their path", "kind", fields(all.transport.paths)),
         ("address_events", "Address records that were signed, taken or refused, and probes of their addresses", "event", fields(status.addresses.events)),
         ("queue_overflows", "Work that found its queue full", "queue", fields(all.overflows)),
         ("clients_shed", "Clients that were refused or cut off", "reason", all.shed),

@@ -11,6 +11,7 @@ use crate::config::FileError;
 use crate::error::Error;
 use crate::followers::BadFollowing;
 use crate::guards::GuardSetupError;
+use crate::sentry::BadSentries;
 
 /// Why a node did not start. Nothing was harmed.
 #[derive(Debug, thiserror::Error)]
@@ -78,6 +79,9 @@ pub enum StartError {
     /// The addresses to advertise are wrong.
     #[error(transparent)]
     Advertise(#[from] BadAdvertisement),
+    /// The sentries' addresses are wrong.
+    #[error(transparent)]
+    Sentries(#[from] BadSentries),
     /// The system had no threads or descriptors to give.
     #[error("the system refused a thread or a descriptor ({0}); raise this process's limits")]
     System(#[from] io::Error),

@@ -12,8 +12,9 @@ pub use swell_protocol::{
 pub use crate::guards::{GuardKind, Role, SigningStatus};
 pub use crate::items::{Tally, Usage};
 pub use crate::prints::{EpochPrint, Mismatch, RosterPrints};
+pub use crate::sentry::SentryStatus;
 pub use crate::shed::Counts;
-pub use crate::transport::{TransportCounters, TransportDrops};
+pub use crate::transport::{PathEvents, PathStatus, TransportCounters, TransportDrops};
 
 /// What a node knows and is doing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,6 +39,12 @@ pub struct Status {
     pub connections: usize,
     /// Those of them whose path cannot carry a chunk in one piece.
     pub narrow_paths: usize,
+    /// How those that have several paths stand.
+    #[serde(default)]
+    pub paths: PathStatus,
+    /// The relays through which it sends, if it has any.
+    #[serde(default)]
+    pub sentries: Vec<SentryStatus>,
     /// Up to 256 of the roots that this node owes and no peer gives. Readiness does not wait for them, but repair goes on.
     #[serde(default)]
     #[cfg_attr(feature = "http", schema(value_type = Vec<String>))]

@@ -24,6 +24,7 @@ mod publish;
 mod root;
 mod roster;
 mod run;
+mod sentry;
 mod status;
 mod stream;
 mod verify;
@@ -68,6 +69,8 @@ enum Command {
     Doctor(doctor::Args),
     /// Run one validator
     Run(run::Args),
+    /// Run a relay with no key, which hides one validator's address from its peers
+    Sentry(sentry::Args),
     /// Publish a file as a block, through a running validator
     Publish(publish::Args),
     /// Tell a running validator of items that everybody has, so that they need not travel in a block
@@ -160,6 +163,7 @@ fn main() -> ExitCode {
         Command::Roster(args) => roster::run(args),
         Command::Doctor(args) => doctor::run(args),
         Command::Run(args) => run::run(args),
+        Command::Sentry(args) => sentry::run(args),
         Command::Publish(args) => publish::run(args),
         Command::Known(args) => items::known(args),
         Command::Ahead(args) => items::ahead(args),

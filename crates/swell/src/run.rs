@@ -46,6 +46,9 @@ pub struct Settings {
     /// Where peers can dial this node, best first [default: its address in the roster]
     #[arg(long, env = "SWELL_ADVERTISE", value_name = "HOST:PORT,…", value_delimiter = ',')]
     advertise: Option<Vec<String>>,
+    /// Send only through these relays, each a `swell sentry`, so that no peer learns this node's address
+    #[arg(long, env = "SWELL_SENTRIES", value_name = "HOST:PORT,…", value_delimiter = ',')]
+    sentries: Option<Vec<String>>,
     /// The loopback address of the HTTP API
     #[arg(long, env = "SWELL_API", value_name = "IP:PORT")]
     api: Option<SocketAddr>,
@@ -147,6 +150,7 @@ impl Settings {
             data_dir: self.data_dir.unwrap_or(file.data_dir),
             listen: self.listen.unwrap_or(file.listen),
             advertise: self.advertise.unwrap_or(file.advertise),
+            sentries: self.sentries.unwrap_or(file.sentries),
             api: self.api.unwrap_or(file.api),
             token_file: self.token_file.unwrap_or(file.token_file),
             read_token_file: self.read_token_file.or(file.read_token_file),

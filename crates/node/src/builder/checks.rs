@@ -51,6 +51,7 @@ impl Builder {
             return Err(StartError::RoundsByClock);
         }
         crate::advertise::check(&self.advertised)?;
+        crate::sentry::check(&self.sentries)?;
         self.following.check(config.key.public())?;
         if self.following.upstreams.is_empty() {
             if config.trusts_upstreams || config.keep_slots > 0 {

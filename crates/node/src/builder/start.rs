@@ -85,7 +85,9 @@ impl Builder {
         let in_use = sets.open(&store, self.sets, slot, needed);
         self.following.check_addresses(&in_use);
         let kind = if config.upstreams.is_empty() { Kind::Validator } else { Kind::Follower };
+        let (socket, sentries) = crate::sentry::hide(socket, &self.sentries, &config.key)?;
         let mut transport = Transport::new(&config.chain, &config.key, kind, socket);
+        transport.set_sentries(sentries);
         transport.helpers.set_cores(cores());
         transport.places = self.following.places(config.is_public);
         config.serves_strangers = transport.places.are_open();
@@ -98,7 +100,8 @@ impl Builder {
         transport.records.replace(&records);
         addresses.set_proven(&records, &mut transport);
         restored.push(Input::Addresses(swell_protocol::addresses::Input::Restored(records)));
-        let locator = Locator::new(config.chain, self.advertised, now.real, mailer.clone());
+        let advertised = if self.advertised.is_empty() { self.sentries } else { self.advertised };
+        let locator = Locator::new(config.chain, advertised, now.real, mailer.clone());
         let epochs = addresses.epochs();
 
         let disk = DiskThreads::new(Arc::new(store), mailer.clone())?;

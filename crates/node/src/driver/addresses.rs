@@ -326,8 +326,12 @@ impl AddressBook {
         let turn = name.turn + usize::from(transport.has_failed_dial(peer));
         let (mailer, look_up) = (self.mailer.clone(), self.look_up);
         let local_ip = transport.socket().local_addr().ip();
+        let sentries = transport.sentries().cloned();
         let lookup = move || {
-            let found = look_up(&address, local_ip, turn);
+            let found = match sentries {
+                Some(sentries) => take_turns(sentries.look_up(&address), turn),
+                None => look_up(&address, local_ip, turn),
+            };
             let was_slow = Instant::now() > deadline;
             mailer.send_blocking(move |driver| {
                 let (addresses, transport) = (&mut driver.addresses, &mut driver.transport);
@@ -366,10 +370,13 @@ fn look_up(name: &str, local_ip: IpAddr, turn: usize) -> Option<SocketAddr> {
 
 /// Takes turns among the addresses that have a route. If none has, one may appear during the dial.
 fn choose(mut found: Vec<SocketAddr>, local_ip: IpAddr, turn: usize) -> Option<SocketAddr> {
-    found.sort();
     found.retain(|address| local_ip.is_ipv6() || address.is_ipv4());
     let routed = Vec::from_iter(found.iter().copied().filter(|&to| has_route(local_ip, to)));
-    let choices = if routed.is_empty() { found } else { routed };
+    take_turns(if routed.is_empty() { found } else { routed }, turn)
+}
+
+fn take_turns(mut choices: Vec<SocketAddr>, turn: usize) -> Option<SocketAddr> {
+    choices.sort();
     Some(choices[turn.checked_rem(choices.len())?])
 }
 

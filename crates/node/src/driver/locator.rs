@@ -135,12 +135,21 @@ impl Driver {
     pub(super) fn tend_locator(&mut self) {
         let now = self.now.real;
         self.locator.resolve(now);
+        while let Some((key, address)) = self.transport.poll_proven() {
+            self.locator.news.push_back(Input::Probed(key, address, true));
+        }
         if now >= self.locator.policy_at {
             self.locator.policy_at = now + REFRESH;
             let (members, own) = (self.swarm().live().members(), self.locator.own_addresses());
             let input = Input::Policy(self.addresses.policy(members, own));
             self.handle(swell_protocol::Input::Addresses(input));
+            self.offer_paths();
         }
+    }
+
+    fn offer_paths(&mut self) {
+        let theirs = self.swarm().directory().alternatives().collect();
+        self.transport.set_addresses(self.now, self.locator.own_addresses(), theirs);
     }
 
     /// Dials a peer at an address from its record, or else at the one that the roster or the operator gives.
@@ -162,6 +171,10 @@ impl Driver {
                     self.dial(peer);
                 }
             }
+            Output::Probe(key, address) if self.transport.sentries().is_some() => {
+                self.try_through_sentries(key, address);
+            }
+            Output::LookUp(..) if self.transport.sentries().is_some() => {}
             Output::Probe(key, address) => {
                 let prober = self.prober();
                 let finish = move |driver: &mut Driver, is_there| {
@@ -173,13 +186,32 @@ impl Driver {
                 }
             }
             Output::LookUp(asked, subject) => self.look_up(asked, subject),
-            Output::Publish(records) => self.transport.records.replace(&records),
+            Output::Publish(records) => {
+                self.transport.records.replace(&records);
+                self.offer_paths();
+            }
             Output::Save(records) => {
                 self.addresses.set_proven(&records, &mut self.transport);
                 self.store().note_addresses(records);
                 self.disk.write();
             }
         }
+    }
+
+    /// A probe's own socket would show this node's address. So it tries a path if it has a link, and otherwise dials.
+    /// The probe counts as failed, until one of those proves the address.
+    fn try_through_sentries(&mut self, key: PublicKey, address: SocketAddr) {
+        self.locator.news.push_back(Input::Probed(key, address, false));
+        let peer = match &self.addresses.upstreams[..] {
+            [] => self.addresses.epochs().iter().find_map(|epoch| epoch.find(&key)),
+            all => (0..).zip(all).find(|(_, it)| it.key == key).map(|(nth, _)| PeerId(nth)),
+        };
+        let Some(peer) = peer else { return };
+        if self.transport.address_of(peer).is_some() {
+            return self.transport.try_path(self.now, peer, address);
+        }
+        self.transport.close(self.now, peer);
+        self.transport.dial(peer, key, address);
     }
 
     fn prober(&self) -> Prober {

@@ -37,6 +37,8 @@ impl Status {
             roster: settings.prints(driver.addresses.prints()),
             connections,
             narrow_paths,
+            paths: driver.transport.path_status(driver.now.time),
+            sentries: driver.transport.sentries().map(|it| it.status()).unwrap_or_default(),
             unobtainable_roots: swarm.unobtainable().into_iter().take(MAX_LISTED_ROOTS).collect(),
             signing: driver.guards.status(swarm),
             addresses: swarm.directory().status(),

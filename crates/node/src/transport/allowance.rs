@@ -11,6 +11,9 @@
 use swell_protocol::Time;
 
 use super::budget::{Budget, Cap, Priority, Rate};
+use super::wire::{self, Wire};
+use crate::clock::Now;
+use crate::socket::Route;
 
 /// The burst pays for the MTU probes that show a path to be narrow, twice over. They take 6.3 kB.
 const BYTES: Rate = Rate::per_second(500, 16_000);
@@ -90,6 +93,17 @@ impl Meter {
             self.handshake_bytes -= bytes;
         }
         paid
+    }
+
+    /// Sends a [check](super::multipath) if it can be paid for, and says whether it could. A proposer needs those most.
+    pub fn send_check(&mut self, now: Now, wire: &mut Wire, route: Route, check: &[u8]) -> bool {
+        let bytes = check.len() + wire::framing_bytes(route.remote);
+        let is_paid = self.pay(now.time, &mut wire.cap(), bytes, Priority::High);
+        match is_paid {
+            true => wire.send_own(now.real, route, check),
+            false => wire.counters().dropped.unaffordable += 1,
+        }
+        is_paid
     }
 
     /// Pays from the peer's allowance, if that and the cap allow it.

@@ -47,8 +47,13 @@ impl Transport {
         }
     }
 
+    /// True if there are dials, and nothing but their pace holds them back.
+    pub(super) fn may_dial(&self) -> bool {
+        !self.dials.is_empty() && !self.twins.is_standby() && self.multipath.has_way_out()
+    }
+
     pub(super) fn start_dials(&mut self, now: Now) {
-        if self.dials.is_empty() || self.twins.is_standby() || now.time < self.next_dials {
+        if !self.may_dial() || now.time < self.next_dials {
             return;
         }
         self.next_dials = now.time + DIAL_BURST.1;
@@ -66,6 +71,8 @@ impl Transport {
                         Stage::Dialling(peer, key),
                         Priority::High,
                     );
+                    let local_ip = self.multipath.next_exit();
+                    self.sessions[handle.0].iter_mut().for_each(|it| it.route.local_ip = local_ip);
                 }
                 Err(error) => {
                     self.warn(now, address, &format!("cannot dial ({error}); check the roster"));
@@ -194,7 +201,9 @@ impl Transport {
         }
         session.open(now.time, handle, peer, packet_bytes, allowance);
         self.wire.counters().handshakes += 1;
-        match self.is_contested(handle, peer) {
+        let is_contested = self.is_contested(handle, peer);
+        self.open_paths(now, handle);
+        match is_contested {
             true => self.hold(now, handle, peer),
             false => self.link(now, handle, peer),
         }
@@ -210,12 +219,15 @@ impl Transport {
             *own = left;
         }
         session.is_announced = false;
-        session.bypass.iter().for_each(|it| self.openers.insert(session.origin, &it.opener));
+        for &address in session.aliases.iter().chain([&session.origin]) {
+            session.bypass.iter().for_each(|it| self.openers.insert(address, &it.opener));
+        }
         let (packet_bytes, remote) = (session.frame_bytes, session.remote());
         self.by_peer.insert(peer, handle);
         self.dials.retain(|dial| dial.peer != peer);
         self.unreached.remove(&peer);
         self.note_path(handle, peer);
+        self.offer_paths(now, handle);
         if let Some(newcomer) =
             self.places.newcomer(peer, remote, |it| self.by_peer.contains_key(&it))
         {

@@ -21,6 +21,7 @@
 //! | `window` | how many packets may be unacknowledged |
 //! | `frame` | what a DATAGRAM frame holds |
 //! | `path` | whether a path's MTU is too small for whole packets |
+//! | `multipath` | which pair of addresses carries a link |
 //! | `fragments` | how packets are split and joined |
 //! | `inputs` | when packets are decoded, and what they keep in memory |
 //! | `gauge` | when the socket's receive buffer is too full |
@@ -40,6 +41,7 @@ mod handshake;
 mod helpers;
 mod inputs;
 mod lookup;
+mod multipath;
 mod pass;
 mod path;
 mod probe;
@@ -68,14 +70,18 @@ use crate::clock::Now;
 use crate::followers::Places;
 use crate::socket::{Route, Socket};
 use allowance::Allowance;
-use budget::{Budget, Priority, Rate};
+use budget::Priority;
+pub use budget::{Budget, Rate};
 use bypass::{Arrival, Openers};
 use endpoint::Endpoint;
 use gate::Gate;
+pub use gate::{could_be_a_strangers, host};
 use gauge::BufferGauge;
 use handshake::Dial;
 use helpers::Helpers;
 use inputs::Inputs;
+use multipath::Multipath;
+pub use multipath::{PathEvents, PathStatus};
 use pass::Passes;
 pub use probe::{Probed, Prober, probe};
 use quic::QuicClock;
@@ -124,6 +130,7 @@ pub struct Transport {
     /// Each peer's connection, or our dial to it.
     by_peer: BTreeMap<PeerId, ConnectionHandle>,
     twins: Twins,
+    multipath: Multipath,
     /// The allowances that are partly spent, of validators that have no connection now.
     allowances: BTreeMap<PeerId, Allowance>,
     /// One for each peer at most.
@@ -174,6 +181,7 @@ impl Transport {
             sessions: Vec::new(),
             by_peer: BTreeMap::new(),
             twins: Twins::default(),
+            multipath: Multipath::default(),
             allowances: BTreeMap::new(),
             dials: VecDeque::new(),
             next_dials: Time::ZERO,
@@ -256,14 +264,14 @@ impl Transport {
     /// Where the packets of a peer's connection come from.
     pub fn address_of(&self, peer: PeerId) -> Option<SocketAddr> {
         let session = self.sessions[self.by_peer.get(&peer)?.0].as_ref()?;
-        (!matches!(session.stage, Stage::Dialling(..))).then(|| session.remote())
+        (!matches!(session.stage, Stage::Dialling(..)))
+            .then(|| session.route_to(session.remote()).remote)
     }
 
     /// When [`flush`](Self::flush) must be called at the latest.
     pub fn deadline(&self) -> Time {
-        let deadline = self.deadline.min(self.twins.deadline());
-        let has_dials = !self.dials.is_empty() && !self.twins.is_standby();
-        if has_dials { deadline.min(self.next_dials) } else { deadline }
+        let deadline = self.deadline.min(self.twins.deadline()).min(self.multipath.deadline());
+        if self.may_dial() { deadline.min(self.next_dials) } else { deadline }
     }
 
     pub fn poll_input(&mut self) -> Option<Input> {
@@ -321,6 +329,7 @@ impl Transport {
             if now.time >= self.deadline {
                 self.expire(now);
             }
+            self.tend_sentries(now);
             self.tend_twins(now);
             self.start_dials(now);
         }
@@ -357,9 +366,19 @@ impl Transport {
     }
 
     fn route(&mut self, now: Now, route: Route, datagram: BytesMut) {
+        if let Some(link) = multipath::link_of(&datagram) {
+            return self.on_check(now, route, link, &datagram);
+        }
+        // A handshake at an address that has joined a link begins another connection.
+        let route = if endpoint::has_long_header(&datagram) { route } else { self.unalias(route) };
         self.wire.buffer.clear();
         let (quic_now, is_retry) = (self.clock.instant(now.time), endpoint::is_retry(&datagram));
-        match self.endpoint.handle(quic_now, route, datagram, &mut self.wire.buffer) {
+        let is_refused = endpoint::initial_id(&datagram).is_some_and(|id| {
+            let is_proven = self.endpoint.has_issued(route.remote, id);
+            !self.gate.may_read(now.time, route.remote, self.passes.holder(id), is_proven)
+        });
+        let handle = if is_refused { Endpoint::handle_known } else { Endpoint::handle };
+        match handle(&mut self.endpoint, quic_now, route, datagram, &mut self.wire.buffer) {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
                 let Some(session) = &mut self.sessions[handle.0] else { return };
                 match session.stage {
@@ -381,6 +400,7 @@ impl Transport {
                     self.wire.reply(now.real, &reply, priority);
                 }
             }
+            None if is_refused => self.wire.counters().dropped.handshake_flood += 1,
             None => self.wire.counters().dropped.stray += 1,
         }
     }
@@ -441,6 +461,9 @@ impl Transport {
     fn expire(&mut self, now: Now) {
         self.deadline = Time::NEVER;
         for handle in (0..self.sessions.len()).map(ConnectionHandle) {
+            if self.sessions[handle.0].as_ref().is_some_and(|it| it.paths_deadline() <= now.time) {
+                self.tend_paths(now, handle);
+            }
             let Some(session) = &mut self.sessions[handle.0] else { continue };
             if let Stage::Unconfirmed(peer) = session.stage
                 && session.expiry() <= now.time
@@ -508,6 +531,7 @@ impl Transport {
                 self.helpers.finish_sending(handle);
             }
         }
+        self.close_paths(&session);
         let phrase = if reason == STRANGER { self.slot.to_string() } else { String::new() };
         session.close(now, &mut self.wire, reason, phrase.into());
         self.endpoint.forget(handle);

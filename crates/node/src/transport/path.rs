@@ -111,6 +111,12 @@ impl Path {
         self.must_split() && self.has_report
     }
 
+    /// Begins afresh, since the link has moved to another path. Probes keep their identifiers.
+    pub fn forget(&mut self) {
+        let Self { probe_id, peer_probe_id, long_frame_at, .. } = *self;
+        *self = Self { probe_id, peer_probe_id, long_frame_at, ..Self::default() };
+    }
+
     pub fn on_split(&mut self, packets: u32) {
         self.splits_since_probe = self.splits_since_probe.saturating_add(packets);
     }

@@ -8,6 +8,7 @@
 //! neither dials nor answers dials, so it takes no link from the active process.
 
 use std::collections::VecDeque;
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use quinn_proto::ConnectionHandle;
@@ -111,7 +112,10 @@ impl Transport {
             return;
         };
         let (mut local, remote) = (self.wire.socket().local_addr(), session.remote());
-        if local.ip().is_unspecified() {
+        if self.sentries().is_some() {
+            // Peers get a hash of this, from which they could work out a real address.
+            local = (Ipv4Addr::UNSPECIFIED, 0).into();
+        } else if local.ip().is_unspecified() {
             let ip = session.connection.local_ip().or_else(|| source_ip(local.ip(), remote));
             local.set_ip(ip.unwrap_or(local.ip()));
         }
@@ -162,6 +166,7 @@ impl Transport {
         if std::mem::replace(&mut self.twins.is_standby, is_standby) == is_standby {
             return;
         }
+        self.sentries().inspect(|sentries| sentries.set_standby(is_standby));
         for handle in self.twins.handles(|_| true) {
             self.remove(now, handle, DONE);
         }
@@ -176,13 +181,14 @@ impl Transport {
     }
 
     /// True if a finished handshake must not replace its key's link, since that may be another process's.
-    /// A process that dials from the link's own address has restarted.
+    /// A process that dials from one of the link's own addresses has restarted.
     pub(super) fn is_contested(&self, handle: ConnectionHandle, peer: PeerId) -> bool {
         let session = |handle: &ConnectionHandle| self.sessions[handle.0].as_ref();
         let both = self.by_peer.get(&peer).and_then(session).zip(session(&handle));
         FollowerId::of(peer).is_none()
             && both.is_some_and(|(old, new)| {
-                old.stage == Stage::Settled(peer) && old.remote() != new.remote()
+                let is_same = old.remote() == new.remote() || old.aliases.contains(&new.remote());
+                old.stage == Stage::Settled(peer) && !is_same
             })
     }
 

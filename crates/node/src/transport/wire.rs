@@ -14,8 +14,10 @@ use swell_protocol::live::Input;
 use swell_protocol::wire::{MAX_PACKET_BYTES, Packet};
 
 use super::budget::{Cap, Priority};
+use super::multipath::PathEvents;
 use super::path::AccessLink;
 use super::quic;
+use crate::sentry::Exit;
 use crate::socket::{Burst, Received, Route, Socket};
 
 const ETHERNET_BYTES: usize = 14;
@@ -48,6 +50,9 @@ pub struct TransportCounters {
     pub failed_dials: u64,
     /// Diallers that were made to prove their address first.
     pub retries: u64,
+    /// What has happened to the paths of links that have several.
+    #[serde(default)]
+    pub paths: PathEvents,
     /// What was dropped.
     pub dropped: TransportDrops,
 }
@@ -194,11 +199,22 @@ impl Wire {
         Ok(bytes(transmit))
     }
 
+    /// Sends one datagram that is neither QUIC's nor the protocol's, and reports it as overhead.
+    pub fn send_own(&mut self, now: Instant, route: Route, datagram: &[u8]) {
+        self.buffer.clear();
+        self.buffer.extend_from_slice(datagram);
+        let (destination, src_ip, size) = (route.remote, route.local_ip, datagram.len());
+        let transmit = Transmit { destination, ecn: None, size, segment_size: None, src_ip };
+        let sent_bytes = self.send(now, &transmit).unwrap_or(0);
+        self.report(None, sent_bytes);
+    }
+
     /// Sends a reply to someone with no connection if the cap allows it, and says whether it did.
     pub fn reply(&mut self, now: Instant, reply: &Transmit, priority: Priority) -> bool {
         let affordable = self.cap().spend(bytes(reply), priority);
         if affordable {
-            let sent_bytes = self.send(now, reply).unwrap_or(0);
+            let reply = Transmit { src_ip: Exit::to_stranger(reply.src_ip), ..*reply };
+            let sent_bytes = self.send(now, &reply).unwrap_or(0);
             self.report(None, sent_bytes);
         } else {
             self.counters().dropped.unaffordable += 1;

@@ -151,6 +151,15 @@ impl Directory {
         proven.iter().chain(&proven).nth(turn).copied()
     }
 
+    /// The addresses of each key that has several, best first, and whether each may be dialled.
+    pub fn alternatives(&self) -> impl Iterator<Item = (PublicKey, Vec<(SocketAddr, bool)>)> {
+        self.book.records().filter(|it| it.record.addresses().len() > 1).map(|known| {
+            let may_dial = |at| self.policy.allows(at) && known.proven().any(|it| it == at);
+            let addresses = known.record.addresses().iter().map(|&at| (at, may_dial(at)));
+            (known.record.key(), addresses.collect())
+        })
+    }
+
     /// This node's record, if it says what the node advertises.
     pub fn own_record(&self) -> Option<&AddressRecord> {
         self.own.current()
@@ -377,7 +386,7 @@ impl Directory {
         });
     }
 
-    /// Tries the unproven addresses of lost keys, and of neighbours whose records cannot be passed on yet. A follower
+    /// Tries the unproven addresses of lost keys, and of neighbours, whose links can use them as further paths. A follower
     /// that has lost all its upstreams also tries those of the validators that it could ask.
     fn probe(&mut self, now: Time) {
         let lost = self.searches.lost().filter_map(|key| self.book.get(key));
@@ -386,7 +395,7 @@ impl Directory {
         let linked = linked.filter_map(|(_, it)| self.book.get(&it.key));
         let is_stranded = self.searches.lost().next().is_some() && self.is_cut_off();
         let others = self.book.records().take_while(|_| is_stranded);
-        for known in lost.chain(linked.chain(others).filter(|it| !it.may_pass_on())) {
+        for known in lost.chain(linked).chain(others.filter(|it| !it.may_pass_on())) {
             let key = known.record.key();
             for address in known.unproven().filter(|&it| self.policy.allows(it)) {
                 if self.probes.try_start(now, key, address) {

@@ -266,7 +266,9 @@ fn a_record_is_dialled_and_passed_on_only_after_a_handshake_at_its_address() {
     rig.input(Input::Probed(public(MOVER), at(2, 2), true));
     rig.pass(ms(5000));
     assert_eq!((rig.locate(MOVER), rig.records_sent_to(PROPOSER)), (Some(at(2, 2)), vec![&moved]));
-    assert_eq!(rig.take_probes(), [], "the other address waits until it is needed");
+    assert_eq!(rig.take_probes(), [(public(MOVER), at(1, 1))], "the link could use it as a path");
+    let known = vec![(at(1, 1), false), (at(2, 2), true)];
+    assert_eq!(Vec::from_iter(rig.directory.alternatives()), [(public(MOVER), known)]);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+use swell_node::status::PathStatus;
 use swell_node::{Builder, ConfigFile, RosterFile, Status, advertise};
 use swell_protocol::{ChainId, PublicKey, Scope, Validator};
 
@@ -63,9 +64,23 @@ pub fn check(
             format!("{count} peers have answered at none of the addresses that they advertise");
         findings.warn(CHECK, found, "nothing here; their operators should run swell doctor");
     }
+    check_paths(findings, advertised.len(), status);
     let listed = entry.and_then(|entry| entry.address.as_ref()).filter(|_| advertised.is_empty());
     for address in advertised.iter().chain(listed) {
         check_way_in(findings, &ChainId::named(&roster.chain), key, address);
+    }
+}
+
+pub fn check_paths(findings: &mut Findings, advertised: usize, status: &Status) {
+    let (PathStatus { with_spare, on_fallback }, links) = (status.paths, status.connections);
+    if on_fallback > 0 {
+        let found = format!("the preferred path has failed on {on_fallback} of {links} links");
+        findings.warn("paths", found, "if that is most of them, check this host's first address");
+    } else if advertised > 1 && with_spare == 0 && links > 0 {
+        let fix = "listen on 0.0.0.0 or [::], and open the port at each advertised address";
+        findings.warn("paths", "no link has a second path that works", fix);
+    } else if with_spare > 0 {
+        findings.ok("paths", format!("{with_spare} of {links} links have a second path"));
     }
 }
 

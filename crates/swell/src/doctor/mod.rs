@@ -8,6 +8,7 @@ mod guard;
 mod host;
 mod link;
 mod peers;
+mod sentries;
 
 use std::fmt::Display;
 use std::io::ErrorKind;
@@ -174,7 +175,7 @@ fn examine(findings: &mut Findings, config: &ConfigFile) {
             Err(mismatch) => findings.error(Level::Fail, "roster", mismatch),
         }
     }
-    let mut own = None;
+    let (mut own, is_hidden) = (None, !sentries::of(config, status).is_empty());
     if let Some(roster) = &roster {
         if let (Some(key), Some(epoch)) = (key, roster.epoch_at(slot))
             && epoch.find(&key).is_some_and(|me| !Certificate::is_obtainable(&epoch, me))
@@ -194,7 +195,8 @@ fn examine(findings: &mut Findings, config: &ConfigFile) {
         }
         own = key
             .filter(|_| config.upstreams.is_empty())
-            .and_then(|key| check_entry(findings, config, roster, slot, key));
+            .and_then(|key| check_entry(findings, roster, slot, key));
+        own.filter(|_| !is_hidden).inspect(|entry| check_listen(findings, config, entry));
     }
     for setting in config.ignored_settings() {
         findings.warn("config", format!("`{setting}` no longer has any effect"), "remove it");
@@ -223,6 +225,9 @@ fn examine(findings: &mut Findings, config: &ConfigFile) {
     host::check_clock(findings, roster.as_ref(), status);
     host::check_disk(findings, config, roster.as_ref(), status);
     host::check_buffers(findings);
+    if is_hidden {
+        return sentries::check(findings, config, own, status);
+    }
     if let Some(roster) = roster.as_ref().filter(|_| !config.upstreams.is_empty()) {
         peers::check_upstreams(findings, config, roster, status, &records);
     } else if let Some(roster) = &roster {
@@ -277,7 +282,6 @@ fn epoch_at(roster: &RosterFile, slot: Slot) -> &EpochFile {
 /// Finds this validator in the current or a coming epoch, and compares its entry with its config.
 fn check_entry<'a>(
     findings: &mut Findings,
-    config: &ConfigFile,
     roster: &'a RosterFile,
     slot: Slot,
     key: PublicKey,
@@ -305,14 +309,19 @@ fn check_entry<'a>(
         findings.fail("key", format!("{key} is not in the roster"), fix);
         return None;
     };
-    let place = entry.address.as_deref().unwrap_or("no address, so it only dials out");
+    let place = entry.address.as_deref().unwrap_or(NO_ADDRESS);
     findings.ok("key", format!("{key:.12} is private, and in the roster{when}: {place}"));
+    Some(entry)
+}
 
+const NO_ADDRESS: &str = "no address, so it only dials out";
+
+fn check_listen(findings: &mut Findings, config: &ConfigFile, entry: &Validator) {
     let (says, address) = match config.advertise.first() {
         Some(first) => ("`advertise` begins with", Some(first.as_str())),
         None => ("the roster says", entry.address.as_deref()),
     };
-    let (listen, place) = (config.listen, address.unwrap_or(place));
+    let (listen, place) = (config.listen, address.unwrap_or(NO_ADDRESS));
     let literal = address.and_then(|address| address.parse::<SocketAddr>().ok());
     let found = format!("{says} {place}, and the node listens on {listen}");
     let out_of_reach = literal.is_some_and(|address| {
@@ -324,7 +333,6 @@ fn check_entry<'a>(
     } else if address.and_then(port_of).is_some_and(|port| port != listen.port()) {
         findings.warn("address", found, "use one port for both, unless a router forwards it");
     }
-    Some(entry)
 }
 
 /// A node that runs should be ready, and one that does not should find its ports free.

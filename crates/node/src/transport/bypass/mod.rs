@@ -179,6 +179,11 @@ impl Bypass {
         }
     }
 
+    /// The link has moved to another path, which is tried at once.
+    pub fn reset(&mut self, now: Time) {
+        (self.state, self.trial_gap) = (State::Closed { trial_at: now }, TRIAL_GAPS[0]);
+    }
+
     /// The peer has told its count of seconds. If that was held up on the way, datagrams seem older, and never fresher.
     pub fn on_clock(&mut self, now: Time, second: u32, confirms: bool) {
         self.peers_lead = i64::from(second) - i64::from(self.advance(now));

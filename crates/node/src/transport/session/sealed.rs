@@ -8,7 +8,6 @@ use swell_protocol::wire::{FRAMING_BYTES, Malformed, Packet};
 use super::receiving::join;
 use super::{Session, Stage};
 use crate::clock::Now;
-use crate::socket::Route;
 use crate::transport::budget::Priority;
 use crate::transport::bypass::{Batch, Opened, Opener, Way};
 use crate::transport::frame::Frame;
@@ -21,6 +20,10 @@ impl Session {
         let packets = Some(std::mem::take(&mut self.outgoing)).filter(|it| !it.is_empty())?;
         if self.bypass.as_ref().is_some_and(|bypass| bypass.is_clock_due(now.time, false)) {
             self.tell_clock(now, wire, false);
+        }
+        if let Some(link) = self.link.as_mut().filter(|link| link.paths.has_spare()) {
+            let urgency = packets.iter().filter_map(|it| Some(it.stamp?.urgent)).max();
+            urgency.inspect(|&is_urgent| link.paths.on_sent(now.time, packets.len(), is_urgent));
         }
         let way = self.choose_way(now, packets.len());
         if way == Way::Sealed {
@@ -55,8 +58,7 @@ impl Session {
 
     /// Makes a batch, and accounts for all that it will take on the wire.
     fn batch(&mut self, now: Now, wire: &mut Wire, packets: Vec<Packet>) -> Option<Batch> {
-        let route = Route { remote: self.origin, local_ip: self.connection.local_ip() };
-        let limit = self.frame_limit();
+        let (route, limit) = (self.route, self.frame_limit());
         let batch = self.bypass.as_mut()?.batch(now.time, route, packets, limit);
         if batch.split_packets > 0 {
             wire.counters().split_packets += u64::from(batch.split_packets);
