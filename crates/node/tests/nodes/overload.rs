@@ -263,13 +263,18 @@ async fn a_request_that_needs_memory_takes_a_supplys_before_that_of_a_publish() 
     controls.syncs_hang.store(true, SeqCst);
     let publish = post("slots/10/block", 9);
     eventually(async || controls.hanging_syncs.load(SeqCst) > 0).await;
+    // A publish gives up on the disk after 5 s, so from here on all wait for the network thread.
+    controls.network_hangs.store(true, SeqCst);
+    let _get = begun(node.get(absent(0), Duration::MAX));
+    eventually(async || !controls.queries.lock().unwrap().is_empty()).await;
+    controls.syncs_hang.store(false, SeqCst);
     let mut supplies = Vec::from_iter((10..21).map(|seed| post("blocks", seed)));
     eventually(async || supplies.iter().any(|it| it.is_finished())).await;
     tokio::time::sleep(Duration::from_secs(3)).await;
     supplies.retain(|it| !it.is_finished());
     let _later = post("slots/11/block", 30);
     eventually(async || supplies.iter().chain([&publish]).any(|it| it.is_finished())).await;
-    controls.syncs_hang.store(false, SeqCst);
+    controls.network_hangs.store(false, SeqCst);
     assert_eq!(publish.await.unwrap(), Some(200));
 }
 
