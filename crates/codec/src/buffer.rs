@@ -97,6 +97,10 @@ impl Spare {
             // Outside a pool, rayon would start its global one, and panic if it could have no threads.
             None => huge_pages.chunks_mut(HUGE_PAGE_BYTES).for_each(|page| page[0] = 0),
         }
+        // One call costs half of what a fault for each page does. Linux knows it from 5.14 on.
+        #[cfg(target_os = "linux")]
+        let _ =
+            map.advise_range(memmap2::Advice::PopulateWrite, start + huge_bytes, len - huge_bytes);
         map[start + huge_bytes..start + len]
             .iter_mut()
             .step_by(PAGE_BYTES)

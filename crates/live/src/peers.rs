@@ -34,7 +34,8 @@ impl Peers {
 
     pub fn for_overlay(&self) -> overlay::View<'_> {
         let (me, rates) = (self.members.me(), self.capacity.advertised());
-        overlay::View { me, rates, links: &self.links, scores: &self.scores }
+        let uplink = self.capacity.rates().up;
+        overlay::View { me, rates, uplink, links: &self.links, scores: &self.scores }
     }
 
     /// Opens a block's record for the operator, or says how a block that was only heard of is now being got.

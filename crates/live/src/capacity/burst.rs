@@ -24,6 +24,31 @@ const RESOLUTION: Duration = Duration::from_millis(1);
 /// Real traffic is read over spans of this length.
 const PEAK_SPAN: Duration = Duration::from_millis(16);
 
+/// How short a span of real traffic may be.
+#[derive(Clone, Copy)]
+pub(super) struct Grain {
+    /// A pause this long ends a span, and no span counts as shorter than `least_span`.
+    pause: Duration,
+    least_span: Duration,
+    /// A span with fewer bytes says nothing.
+    least_bytes: f64,
+}
+
+impl Grain {
+    /// For a driver whose clock may move in steps of milliseconds, as the simulator's does.
+    pub const COARSE: Self = Self {
+        pause: Duration::MAX,
+        least_span: Duration::from_millis(8),
+        least_bytes: BURST_BYTES,
+    };
+    /// For one that times its turns. One short block can then show a rate, though a run has one time for 45 kB.
+    pub const FINE: Self = Self {
+        pause: Duration::from_millis(2),
+        least_span: Duration::from_millis(2),
+        least_bytes: 500e3,
+    };
+}
+
 /// What has arrived of one burst.
 pub(super) struct BurstMeter {
     /// The earliest time at which the burst can reach the link. Padding before that belongs to other probes.
@@ -82,13 +107,13 @@ pub(super) struct PeakMeter {
 }
 
 impl PeakMeter {
-    /// Counts a sample. If that ends a span with the bytes of a burst, this gives the span's rate in bytes a second.
-    pub fn observe(&mut self, sample: Sample) -> Option<f64> {
+    /// Counts a sample. If that ends a span with enough bytes, this gives the span's rate in bytes a second.
+    pub fn observe(&mut self, sample: Sample, grain: Grain) -> Option<f64> {
         let (at, mut rate) = (sample.sent_at + sample.queue, None);
-        if at - self.first_at > PEAK_SPAN {
-            let span = (self.last_at - self.began_at + RESOLUTION).max(PEAK_SPAN / 2);
-            rate =
-                (self.bytes as f64 >= BURST_BYTES).then(|| self.bytes as f64 / span.as_secs_f64());
+        if at - self.first_at > PEAK_SPAN || sample.sent_at - self.last_at > grain.pause {
+            let span = (self.last_at - self.began_at + RESOLUTION).max(grain.least_span);
+            let bytes = self.bytes as f64;
+            rate = (bytes >= grain.least_bytes).then(|| bytes / span.as_secs_f64());
             *self = Self { began_at: sample.sent_at, first_at: at, last_at: at, bytes: 0 };
         }
         self.began_at = self.began_at.min(sample.sent_at);
@@ -104,7 +129,7 @@ mod tests {
     use crate::fixture::{START, ms};
 
     /// The highest rate that is read from 40 MB, of which one leaves in each millisecond.
-    fn peak(queue_ms: impl Fn(u64) -> u64) -> f64 {
+    fn peak(grain: Grain, queue_ms: impl Fn(u64) -> u64) -> f64 {
         let mut meter = PeakMeter::default();
         let sample = |at, queue| Sample {
             bytes: 1_000_000,
@@ -114,7 +139,7 @@ mod tests {
             ..Sample::default()
         };
         let samples = (0..40).map(|at| sample(at, ms(queue_ms(at)))).chain([sample(1000, ms(0))]);
-        samples.filter_map(|it| meter.observe(it)).fold(0.0, f64::max)
+        samples.filter_map(|it| meter.observe(it, grain)).fold(0.0, f64::max)
     }
 
     #[test]
@@ -131,8 +156,19 @@ mod tests {
     }
 
     #[test]
+    fn blocks_of_a_megabyte_with_pauses_between_them_show_the_rate_at_which_they_came() {
+        let mut meter = PeakMeter::default();
+        let sample = |at| Sample { bytes: 250_000, sent_at: START + ms(at), ..Sample::default() };
+        let times = (0..40).filter(|at| at % 10 < 4);
+        let rates = Vec::from_iter(times.filter_map(|at| meter.observe(sample(at), Grain::FINE)));
+        assert_eq!(rates, [250e6; 3]);
+    }
+
+    #[test]
     fn a_short_flow_shows_its_rate_and_a_stalled_reader_does_not_raise_that() {
-        assert!((0.9e9..=1.001e9).contains(&peak(|_| 0)));
-        assert!(peak(|at| 40 - at) <= 1e9);
+        for grain in [Grain::COARSE, Grain::FINE] {
+            assert!((0.9e9..=1.001e9).contains(&peak(grain, |_| 0)));
+            assert!(peak(grain, |at| 40 - at) <= 1e9);
+        }
     }
 }

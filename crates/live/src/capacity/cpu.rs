@@ -9,6 +9,7 @@
 
 use std::time::Duration;
 
+use super::burst::Grain;
 use crate::{BYTES_PER_MBIT, Time};
 
 const AIMED_LOAD: f64 = 0.75;
@@ -38,6 +39,11 @@ impl Cpu {
 
     pub fn load(&self) -> f64 {
         self.load
+    }
+
+    /// How finely real traffic can be timed. A driver that reports its load has a clock that moves within a turn.
+    pub fn grain(&self) -> Grain {
+        if self.mark.is_some() { Grain::FINE } else { Grain::COARSE }
     }
 
     pub fn limit(&self) -> f64 {

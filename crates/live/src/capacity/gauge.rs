@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::burst::{BurstMeter, PeakMeter};
+use super::burst::{BurstMeter, Grain, PeakMeter};
 use super::controller::{Controller, Flow};
 use super::meter::{Meter, Reading, median};
 use super::{PADDED_BYTES, PERIOD, STANDING_QUEUE, Sample};
@@ -56,9 +56,9 @@ impl Gauge {
     }
 
     /// Lets pieces raise the estimate by the rate that they reached for a moment.
-    pub fn read_peak(&mut self, sample: Sample) {
+    pub fn read_peak(&mut self, sample: Sample, grain: Grain) {
         if sample.arrived > 0
-            && let Some(rate) = self.peak.observe(sample)
+            && let Some(rate) = self.peak.observe(sample, grain)
         {
             self.controller.on_peak(rate);
         }

@@ -321,7 +321,7 @@ impl Capacity {
     /// An acknowledgement has told of packets that this node sent.
     pub fn on_delivered(&mut self, peer: PeerId, sample: Sample) {
         if sample.has_pieces && self.is_fast_and_local() {
-            self.gauges[Direction::Up as usize].read_peak(sample);
+            self.gauges[Direction::Up as usize].read_peak(sample, self.cpu.grain());
         }
         let gauge = &mut self.gauges[Direction::Up as usize];
         gauge.observe(peer, sample);
@@ -347,7 +347,7 @@ impl Capacity {
         self.gauges[Direction::Down as usize].on_pieces(peer, sample);
         self.grants.on_piece(peer, sample.queue);
         if self.is_fast_and_local() {
-            self.gauges[Direction::Down as usize].read_peak(sample);
+            self.gauges[Direction::Down as usize].read_peak(sample, self.cpu.grain());
         }
     }
 

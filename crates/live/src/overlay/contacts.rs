@@ -136,9 +136,10 @@ impl Contacts {
         self.is_flooded() || self.flooded_lanes[lane]
     }
 
-    /// How many subscribers this node can serve side by side.
+    /// How many subscribers this node can serve side by side. A shortage of CPU does not lower that: the lower claim
+    /// sends them away, and those that are not fed meanwhile would ask for the same chunks, at a higher cost.
     pub(super) fn my_room(&self, view: &View) -> usize {
-        self.my_lane().map_or(0, |lane| self.room(lane, view.rates.up))
+        self.my_lane().map_or(0, |lane| self.room(lane, view.uplink))
     }
 
     /// The room of a member that `claims` this uplink. Its subscribers may have seen it earn more than this node has.

@@ -50,8 +50,10 @@ const OUTSIDER_LINKS: usize = 4;
 pub(crate) struct View<'a> {
     /// This node, if any roster has it.
     pub me: Option<PeerId>,
-    /// The estimates of its own link.
+    /// What it claims of its own link, which is no more than its CPU carries.
     pub rates: LinkRates,
+    /// The capacity of that uplink itself.
+    pub uplink: f64,
     pub links: &'a Links,
     pub scores: &'a Scores,
 }

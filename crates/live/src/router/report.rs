@@ -222,6 +222,14 @@ impl Live {
         self.transfers.affordable_delay(self.cx.now, env!(self)).min(self.egress.burst_time())
     }
 
+    /// The median of the least round trips to the validators that have a link.
+    pub fn median_round_trip(&self) -> Option<Duration> {
+        let links = &self.peers.links;
+        let mut all = Vec::from_iter(links.linked().iter().filter_map(|&peer| links.rtt(peer)));
+        let middle = all.len().checked_sub(1)? / 2;
+        Some(*all.select_nth_unstable(middle).1)
+    }
+
     /// The estimate of its uplink, in bytes a second, or zero while a live block needs that.
     pub fn idle_uplink(&self) -> f64 {
         let is_needed = self.egress.is_capped() || self.transfers.is_flowing(self.cx.now);

@@ -9,7 +9,7 @@ use swell_protocol::{Swarm, Time};
 use swell_store::{Queue, Store};
 
 use super::crew::{Crew, Latch};
-use super::inbox::Mailer;
+use super::inbox::{Haste, Mailer};
 use crate::clock::Now;
 use crate::guards::Guards;
 use crate::reserver::Reserver;
@@ -78,7 +78,7 @@ impl DiskThreads {
     }
 
     /// A job that does `work`, and then has the network thread take the store's news.
-    fn job<W>(&self, work: W) -> impl FnOnce() + Send + use<W>
+    fn job<W>(&self, haste: Haste, work: W) -> impl FnOnce() + Send + use<W>
     where
         W: FnOnce(&Store) + Send,
     {
@@ -86,7 +86,7 @@ impl DiskThreads {
         move || {
             work(&store);
             if store.has_news() {
-                mailer.send_blocking(|driver| driver.take_disk_news());
+                mailer.send_with(haste, |driver| driver.take_disk_news());
             }
         }
     }
@@ -97,17 +97,21 @@ impl DiskThreads {
             self.mailer.send_blocking(|driver| driver.take_disk_news());
             return false;
         };
+        let run = move |store: &Store| store.run(queue);
         match queue {
             Queue::Write => self.write(),
-            Queue::Read => _ = self.reader.spawn(self.job(move |store| store.run(queue))),
-            Queue::Look => _ = self.looker.spawn(self.job(move |store| store.run(queue))),
+            Queue::Read => _ = self.reader.spawn(self.job(Haste::AtOnce, run)),
+            Queue::Look => _ = self.looker.spawn(self.job(Haste::WithinTick, run)),
         }
         true
     }
 
     /// Has the store write all that it has been given.
     pub fn write(&self) {
-        self.writer.spawn_once(&self.queued_write, self.job(|store| store.run(Queue::Write)));
+        self.writer.spawn_once(
+            &self.queued_write,
+            self.job(Haste::WithinTick, |store| store.run(Queue::Write)),
+        );
     }
 
     /// Reads again what is unread. If the last attempt is not over, the next call makes up for this one.
@@ -118,7 +122,7 @@ impl DiskThreads {
         self.retried_at = Some(Instant::now());
         self.retrier = self.retrier.take().or_else(|| Crew::new("retrier", 1, 6, 1).ok());
         if let Some(retrier) = &self.retrier {
-            retrier.spawn(self.job(Store::retry));
+            retrier.spawn(self.job(Haste::WithinTick, Store::retry));
         }
     }
 
@@ -153,12 +157,16 @@ impl DiskThreads {
 
     /// If this fails, the next signature mends the guard.
     pub fn mend_guard(&self) {
-        self.reader.spawn_once(&self.queued_mending, self.job(|store| _ = store.guard().mend()));
+        self.reader.spawn_once(
+            &self.queued_mending,
+            self.job(Haste::WithinTick, |store| _ = store.guard().mend()),
+        );
     }
 
     /// Has the store [inspect](Store::inspect) its directory.
     pub fn inspect(&self) {
-        self.writer.spawn_once(&self.queued_inspection, self.job(Store::inspect));
+        self.writer
+            .spawn_once(&self.queued_inspection, self.job(Haste::WithinTick, Store::inspect));
     }
 
     /// Has the store [check](Store::check) its files, if that is due.
@@ -166,7 +174,10 @@ impl DiskThreads {
         if now.real >= self.check_at {
             self.check_at = now.real + CHECK_GAP;
             self.store.tick(now.time);
-            self.writer.spawn_once(&self.queued_check, self.job(|store| _ = store.check()));
+            self.writer.spawn_once(
+                &self.queued_check,
+                self.job(Haste::WithinTick, |store| _ = store.check()),
+            );
         }
     }
 }

@@ -5,9 +5,8 @@
 //! was given, and a caller has one, which it takes back from a long queue if it gives up.
 
 use std::collections::BTreeMap;
-use std::io::{self, Read, Write};
+use std::io::{self, PipeReader, PipeWriter, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd};
-use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -29,8 +28,8 @@ pub struct Inbox(Arc<Shared>);
 
 struct Shared {
     queue: Mutex<Queue>,
-    ringer: UnixStream,
-    listener: UnixStream,
+    ringer: PipeWriter,
+    listener: PipeReader,
     rung: AtomicBool,
     stop: AtomicBool,
 }
@@ -41,6 +40,16 @@ struct Queue {
     errands: BTreeMap<u64, Errand>,
     last_number: u64,
     is_closed: bool,
+    /// True while the network thread sleeps for no longer than a tick.
+    is_ticking: bool,
+}
+
+/// How soon an errand must run.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Haste {
+    AtOnce,
+    /// No block waits for it, so it is not worth a wake-up while traffic flows.
+    WithinTick,
 }
 
 impl Shared {
@@ -62,9 +71,9 @@ impl Drop for Ticket<'_> {
 }
 
 pub fn channel() -> io::Result<(Mailer, Inbox)> {
-    let (ringer, listener) = UnixStream::pair()?;
-    ringer.set_nonblocking(true)?;
-    listener.set_nonblocking(true)?;
+    let (listener, ringer) = io::pipe()?;
+    rustix::io::ioctl_fionbio(&ringer, true)?;
+    rustix::io::ioctl_fionbio(&listener, true)?;
     let (queue, rung, stop) = Default::default();
     let shared = Arc::new(Shared { queue, ringer, listener, rung, stop });
     Ok((Mailer(shared.clone()), Inbox(shared)))
@@ -77,17 +86,23 @@ impl Mailer {
         question: impl FnOnce(&mut Driver) -> T + Send + 'static,
     ) -> Option<T> {
         let (reply, answer) = oneshot::channel();
-        let number = self.push(Box::new(move |driver| _ = reply.send(question(driver))))?;
+        let errand = Box::new(move |driver: &mut Driver| _ = reply.send(question(driver)));
+        let number = self.push(Haste::AtOnce, errand)?;
         let _ticket = Ticket(&self.0, number);
         answer.await.ok()
     }
 
     /// Has it run a worker's `errand`, which is dropped if the node has stopped.
     pub fn send_blocking(&self, errand: impl FnOnce(&mut Driver) + Send + 'static) {
-        self.push(Box::new(errand));
+        self.send_with(Haste::AtOnce, errand);
     }
 
-    fn push(&self, errand: Errand) -> Option<u64> {
+    /// Like [`send_blocking`](Self::send_blocking), for an errand that may have less haste.
+    pub fn send_with(&self, haste: Haste, errand: impl FnOnce(&mut Driver) + Send + 'static) {
+        self.push(haste, Box::new(errand));
+    }
+
+    fn push(&self, haste: Haste, errand: Errand) -> Option<u64> {
         let mut queue = self.0.queue();
         if queue.is_closed {
             return None;
@@ -95,8 +110,11 @@ impl Mailer {
         queue.last_number += 1;
         let number = queue.last_number;
         queue.errands.insert(number, errand);
+        let can_wait = haste == Haste::WithinTick && queue.is_ticking;
         drop(queue);
-        self.ring();
+        if !can_wait {
+            self.ring();
+        }
         Some(number)
     }
 
@@ -121,6 +139,14 @@ impl Inbox {
     /// Readable when the bell has rung.
     pub fn fd(&self) -> BorrowedFd<'_> {
         self.0.listener.as_fd()
+    }
+
+    /// The network thread is about to sleep, for only a tick if it `is_ticking`. Says whether it may: an errand that
+    /// has not rung the bell must not wait through a longer sleep.
+    pub fn may_sleep(&self, is_ticking: bool) -> bool {
+        let mut queue = self.0.queue();
+        let was_ticking = std::mem::replace(&mut queue.is_ticking, is_ticking);
+        is_ticking || !was_ticking || queue.errands.is_empty()
     }
 
     /// Lets the bell ring again. Errands must be taken after this, not before.
@@ -181,6 +207,18 @@ mod tests {
             network.join().unwrap();
             assert!(waiting.iter_mut().all(|it| it.as_mut().poll(context).is_ready()));
         }
+    }
+
+    #[test]
+    fn an_errand_with_no_haste_waits_for_a_tick_and_for_no_longer_sleep() {
+        let (mailer, mut inbox) = channel().unwrap();
+        let has_rung = || mailer.0.rung.load(Ordering::SeqCst);
+        assert!(inbox.may_sleep(true));
+        mailer.send_with(Haste::WithinTick, |_| ());
+        assert!(!has_rung() && !inbox.may_sleep(false));
+        assert!(inbox.next().is_some() && inbox.may_sleep(false));
+        mailer.send_with(Haste::WithinTick, |_| ());
+        assert!(has_rung());
     }
 
     #[test]

@@ -12,7 +12,6 @@ mod early;
 mod heap;
 pub mod inbox;
 mod items;
-mod load;
 mod locator;
 mod prepare;
 pub mod queries;
@@ -49,7 +48,6 @@ pub use cpu::CpuMeter;
 pub use disk::DiskThreads;
 use inbox::Inbox;
 pub use items::{Items, SharedStock};
-use load::Load;
 pub use locator::Locator;
 pub use prepare::Preparation;
 use sets::Sets;
@@ -109,25 +107,25 @@ impl Driver {
     pub fn run(mut self, mut inbox: Inbox) -> Result<(), OpenError> {
         heap::ask_for_huge_pages();
         let mut ticker = Ticker::new(&self);
-        let mut load = Load::new(self.now.real);
+        let mut cpu = CpuMeter::new(self.now.real);
         let mut log = Log::default();
-        let mut cpu = CpuMeter::new(Instant::now());
         let mut more = true;
         while !inbox.is_stopping() && self.refusal.is_none() {
             log.intercept();
             let began = Instant::now();
             more = self.turn(&mut inbox, more);
-            if let Some(share) = cpu.after_turn([began, Instant::now()], self.workers.is_behind()) {
-                self.handle(live::Input::CpuLoad(share));
+            let rebuild_waits = self.workers.is_behind();
+            if let Some(demand) = cpu.after_turn([began, Instant::now()], rebuild_waits) {
+                self.handle(live::Input::CpuLoad(demand));
+                ticker.review(&self, &cpu);
             }
-            load.review(self.now.real);
             // On a fast local network, a block would wait longer for helpers than they save.
             self.transport.helpers.is_network_busy =
-                load.is_busy() && !self.transport.is_fast_and_local;
+                cpu.is_busy() && !self.transport.is_fast_and_local;
             self.workers.is_network_idle = !self.transport.helpers.is_network_busy;
-            let tick = ticker.after_turn(&self, &load);
+            let tick = ticker.after_turn(&self);
             if !more {
-                load.on_slept(self.sleep(&inbox, tick));
+                self.sleep(&inbox, tick);
             }
         }
         self.now = self.clock.now();
@@ -186,6 +184,11 @@ impl Driver {
             more |= turn::respond(self);
             self.start_work();
             self.workers.rebuild_early(self.engine.swarm().live());
+        }
+        while let Some(verdict) = self.workers.rebuild_here() {
+            self.now = self.clock.now();
+            self.handle(verdict);
+            more = true;
         }
         if !more && !self.transport.helpers.is_active() {
             self.engine.on_flushed();
@@ -339,11 +342,6 @@ impl Host for Driver {
     fn obey(&mut self, output: Output) -> Option<Input> {
         let answer = self.items.planner.on_output(self.engine.swarm(), &output);
         match output {
-            Output::Live(live::Output::Rebuild(block, commitment, pieces))
-                if self.workers.may_rebuild_here(&commitment) =>
-            {
-                return Workers::rebuild_here(block, &commitment, pieces).map(Input::Live);
-            }
             Output::Live(output) => self.obey_live(output),
             Output::Addresses(output) => self.obey_directory(output),
             Output::Disk(job) => {

@@ -4,7 +4,8 @@
 //! finds a batch waiting, as a network card moderates its interrupts. When it is idle, a packet wakes it at once.
 //!
 //! A turn begins with cold caches, so it costs much the same however few packets it has. The tick is therefore as long as
-//! the moving blocks can afford, and grows as the thread gets short of CPU.
+//! the moving blocks can afford. Once the thread takes a good part of a core, it grows to what the paths' delays hide,
+//! and further as the thread gets short of CPU.
 //! journal/cpu-on-capped-links.md and journal/few-and-cheap-turns.md have the measurements.
 
 use std::time::{Duration, Instant};
@@ -12,8 +13,7 @@ use std::time::{Duration, Instant};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::inbox::Inbox;
-use super::load::Load;
-use super::{CHORE_INTERVAL, Driver};
+use super::{CHORE_INTERVAL, CpuMeter, Driver};
 use crate::clock::Now;
 use crate::socket::SOCKET_BUFFER_BYTES;
 
@@ -21,6 +21,12 @@ use crate::socket::SOCKET_BUFFER_BYTES;
 const BATCH_BYTES: f64 = 190_000.0;
 /// A long block or a shortage of CPU lengthens the tick by this factor at most.
 const MAX_LENGTHENING: u32 = 3;
+/// Between these demands on a core, the tick grows to one part in [`ROUND_TRIP_PARTS`] of the median round trip.
+const WORTH_SAVING: [f64; 2] = [0.05, 0.1];
+/// A block takes over two such round trips, and waits for three ticks at most: a twentieth of its time.
+const ROUND_TRIP_PARTS: u32 = 24;
+/// Between these demands, the thread gets ever shorter of CPU, and the tick grows to its longest on any path.
+const SHORTAGE: [f64; 2] = [0.3, 0.6];
 /// What can arrive in such a tick fills at most this share of the socket's buffer.
 const BUFFER_SHARE: f64 = 0.25;
 /// The longest tick while helpers work, or on a fast local network. It is about one read of a helper's.
@@ -34,17 +40,29 @@ pub struct Ticker {
     /// How many datagrams have come and gone, and when the last did.
     traffic: (u64, Instant),
     tick: Duration,
+    /// The tick that the thread's demand for CPU calls for.
+    for_load: Duration,
 }
 
 impl Ticker {
     pub fn new(driver: &Driver) -> Self {
         let buffer = driver.transport.socket().buffer_use();
         let buffer_bytes = buffer.map_or(SOCKET_BUFFER_BYTES, |it| it.limit_bytes) as f64;
-        Self { buffer_bytes, traffic: (0, driver.now.real), tick: driver.tick }
+        let (traffic, for_load) = ((0, driver.now.real), Duration::ZERO);
+        Self { buffer_bytes, traffic, tick: driver.tick, for_load }
+    }
+
+    /// Takes in a new measure of the load.
+    pub fn review(&mut self, driver: &Driver, cpu: &CpuMeter) {
+        let short = (MAX_LENGTHENING * driver.tick).mul_f64(cpu.demand_between(SHORTAGE));
+        let worth = cpu.demand_between(WORTH_SAVING);
+        let round_trip = (worth > 0.0).then(|| driver.swarm().live().median_round_trip()).flatten();
+        let hidden = driver.clock.real(round_trip.unwrap_or_default() / ROUND_TRIP_PARTS);
+        self.for_load = short.max(hidden.mul_f64(worth));
     }
 
     /// The tick that follows a turn, if traffic flows.
-    pub fn after_turn(&mut self, driver: &Driver, load: &Load) -> Option<Duration> {
+    pub fn after_turn(&mut self, driver: &Driver) -> Option<Duration> {
         let (Now { real, time }, counters) = (driver.now, driver.transport.counters());
         let datagrams = counters.sent_datagrams + counters.received_datagrams;
         let is_flowing = datagrams > self.traffic.0
@@ -64,20 +82,21 @@ impl Ticker {
         let time_for =
             |bytes: f64| driver.clock.real(Duration::from_secs_f64(bytes / live.downlink()));
         let longest = time_for(BUFFER_SHARE * self.buffer_bytes).min(MAX_LENGTHENING * driver.tick);
-        let lengthened =
-            driver.clock.real(live.affordable_delay()).max(longest.mul_f64(load.shortage()));
+        let lengthened = driver.clock.real(live.affordable_delay()).max(self.for_load);
         self.tick = driver.tick.min(time_for(BATCH_BYTES)).max(lengthened.min(longest));
         Some(if is_helped { shortest.max(self.tick / HELPED_PART) } else { self.tick })
     }
 }
 
 impl Driver {
-    /// Sleeps until there is work. Only an errand cuts a `tick` short. Gives the time slept, without any beyond the end
-    /// that it had asked for, which was spent waiting for a core.
-    pub(super) fn sleep(&mut self, inbox: &Inbox, tick: Option<Duration>) -> Duration {
+    /// Sleeps until there is work. Only an urgent errand cuts a `tick` short.
+    pub(super) fn sleep(&mut self, inbox: &Inbox, tick: Option<Duration>) {
+        if !inbox.may_sleep(tick.is_some()) {
+            return;
+        }
         let Now { real, time } = self.now;
         let errands = PollFd::from_borrowed_fd(inbox.fd(), PollFlags::IN);
-        let (has_errand, slept) = if let Some(tick) = tick {
+        let has_errand = if let Some(tick) = tick {
             wait([errands], real + tick)
         } else {
             let timer = real + self.clock.real((self.deadline() - time).min(CHORE_INTERVAL));
@@ -88,15 +107,12 @@ impl Driver {
         if has_errand {
             inbox.silence();
         }
-        slept
     }
 }
 
-/// Waits for any of these descriptors. Says whether the first is ready, and how long it has waited of the time `until`.
-/// An interrupted wait is only a short one.
-fn wait<const N: usize>(mut fds: [PollFd<'_>; N], until: Instant) -> (bool, Duration) {
-    let began = Instant::now();
-    let most = until.saturating_duration_since(began);
+/// Waits for any of these descriptors, and says whether the first is ready. An interrupted wait is only a short one.
+fn wait<const N: usize>(mut fds: [PollFd<'_>; N], until: Instant) -> bool {
+    let most = until.saturating_duration_since(Instant::now());
     poll(&mut fds, Timespec::try_from(most).ok().as_ref()).ok();
-    (!fds[0].revents().is_empty(), began.elapsed().min(most))
+    !fds[0].revents().is_empty()
 }

@@ -82,6 +82,8 @@ pub struct Workers {
     rebuilder: Crew,
     /// True while the network thread has time to rebuild short blocks.
     pub is_network_idle: bool,
+    /// Those of the present turn.
+    short: VecDeque<(BlockId, Commitment, Pieces)>,
     rebuilds: Rebuilds,
     pub early: EarlyRebuilds,
     pub dropped: QueueDrops,
@@ -97,6 +99,7 @@ impl Workers {
             coding,
             rebuilder: Crew::new("coding", 1, 3, 1)?,
             is_network_idle: false,
+            short: VecDeque::new(),
             rebuilds: Rebuilds::default(),
             early: EarlyRebuilds::default(),
             dropped: QueueDrops::default(),
@@ -145,17 +148,12 @@ impl Workers {
         self.early.advance(live, &self.coding);
     }
 
-    /// True if the network thread is to rebuild this block itself.
-    pub fn may_rebuild_here(&self, commitment: &Commitment) -> bool {
-        self.is_network_idle && commitment.layout().block_bytes() <= SHORT_BYTES
-    }
-
-    pub fn rebuild_here(
-        block: BlockId,
-        commitment: &Commitment,
-        mut pieces: Pieces,
-    ) -> Option<Input> {
-        Some(Input::Rebuilt(block, rebuild(block, commitment, &mut pieces)?))
+    /// Rebuilds a short block on this thread, if one waits for that. It must follow the turn's sending: peers wait for
+    /// this node's copies of the chunks that have just come.
+    pub fn rebuild_here(&mut self) -> Option<Input> {
+        std::iter::from_fn(|| self.short.pop_front()).find_map(|(block, commitment, mut pieces)| {
+            Some(Input::Rebuilt(block, rebuild(block, &commitment, &mut pieces)?))
+        })
     }
 
     /// Queues a rebuild, and drops those that are no longer awaited. The protocol bounds the blocks
@@ -177,6 +175,9 @@ impl Workers {
             pieces.chunks = chunks;
         }
         let layout = commitment.layout();
+        if self.is_network_idle && layout.block_bytes() <= SHORT_BYTES {
+            return self.short.push_back((block, commitment, pieces));
+        }
         let mut queue = self.rebuilds.queue();
         let before = queue.len();
         queue.retain(|&(earlier, ..)| earlier != block && is_awaited(earlier));

@@ -8,6 +8,7 @@ mod shared;
 mod status;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock, mpsc};
 
 use swell_codec::Root;
 use swell_guard::GuardFault;
@@ -17,12 +18,18 @@ use swell_store::{GuardError, SecondGuard, Store};
 pub use self::settings::{GuardInit, GuardSettings, GuardSetupError, Network};
 pub use self::shared::{Claimant, SharedLink, hash_block};
 pub use self::status::{GuardKind, Role, SigningStatus};
+use crate::driver::crew::Crew;
 use crate::reserver::Step;
+
+/// More jobs for the second file than this run on their callers' threads.
+const MAX_SECOND_JOBS: usize = 4;
 
 /// A running node's guards.
 pub struct Guards {
     kind: GuardKind,
-    second: Option<SecondGuard>,
+    second: Option<Arc<SecondGuard>>,
+    /// The second file's thread, from its first use on. Starting one for each block took longer than a fast disk's sync.
+    second_crew: OnceLock<Option<Crew>>,
     pub shared: Option<SharedLink>,
     /// True while the log has said that this spare will not take over by itself.
     has_warned: AtomicBool,
@@ -44,7 +51,7 @@ impl Guards {
             store.reserve(slot)?;
             if is_stream { store.guard().begin_stream(slot) } else { Ok(()) }
         };
-        self.in_both(first, |second| second.reserve(slot))
+        self.in_both(first, move |second| second.reserve(slot))
     }
 
     /// Binds a reserved slot to `root` in both files.
@@ -61,7 +68,7 @@ impl Guards {
         match step {
             Step::Probe => self.in_both(|| Ok(first.probe()?), |second| Ok(second.probe()?)),
             Step::Reserve(slot) => {
-                self.in_both(|| first.reserve_early(slot), |second| second.reserve_early(slot))
+                self.in_both(|| first.reserve_early(slot), move |second| second.reserve_early(slot))
             }
         }
     }
@@ -75,16 +82,19 @@ impl Guards {
     fn in_both(
         &self,
         on_first: impl FnOnce() -> Result<(), GuardError>,
-        on_second: impl Fn(&SecondGuard) -> Result<(), GuardError> + Sync,
+        on_second: impl Fn(&SecondGuard) -> Result<(), GuardError> + Copy + Send + 'static,
     ) -> Result<(), GuardError> {
         let Some(second) = &self.second else { return on_first() };
-        std::thread::scope(|scope| {
-            let thread = std::thread::Builder::new().name("swell-guard-file".into());
-            let Ok(thread) = thread.spawn_scoped(scope, || on_second(second)) else {
-                return on_first().and(on_second(second));
-            };
-            on_first().and(thread.join().unwrap_or_else(|it| std::panic::resume_unwind(it)))
-        })
+        let crew = || Crew::new("second", 1, 0, MAX_SECOND_JOBS).ok();
+        let ((done, outcome), lent) = (mpsc::channel(), second.clone());
+        let job = move || _ = done.send(on_second(&lent));
+        // A job that the crew refuses is dropped, and so ends the wait for its outcome.
+        if let Some(crew) = self.second_crew.get_or_init(crew) {
+            crew.spawn(job);
+        } else {
+            drop(job);
+        }
+        on_first().and(outcome.recv().unwrap_or_else(|_| on_second(second)))
     }
 
     /// True if one of them would refuse any new block for `slot`. It never waits.

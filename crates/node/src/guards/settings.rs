@@ -138,8 +138,13 @@ impl GuardSettings {
         (store, options): (&Store, Options),
         mailer: Mailer,
     ) -> Result<Guards, StartError> {
-        let mut guards =
-            Guards { kind: GuardKind::Peers, second: None, shared: None, has_warned: false.into() };
+        let mut guards = Guards {
+            kind: GuardKind::Peers,
+            second: None,
+            second_crew: Default::default(),
+            shared: None,
+            has_warned: false.into(),
+        };
         if !config.upstreams.is_empty() {
             return Ok(guards);
         }
@@ -148,7 +153,7 @@ impl GuardSettings {
             guards.shared = Some(SharedLink::start(guard, store, mailer)?);
         } else if let Some(path) = self.second_file(network) {
             match SecondGuard::open(&path, &config.chain, &config.key, options) {
-                Ok(second) => guards.second = Some(second),
+                Ok(second) => guards.second = Some(second.into()),
                 Err(error) => tracing::warn!(
                     %error,
                     path = %path.display(),

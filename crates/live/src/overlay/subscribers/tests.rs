@@ -71,6 +71,25 @@ fn only_a_member_of_another_lane_can_subscribe_and_only_within_its_own_limit() {
 }
 
 #[test]
+fn a_shortage_of_cpu_lowers_the_claim_and_not_the_room() {
+    let mut rig = Rig::mesh(64);
+    rig.world.peers.capacity.falsify(100.0, 100.0);
+    (1..64).for_each(|peer| rig.report(PeerId(peer), |_| ()));
+    rig.survey();
+    let room = |rig: &Rig| rig.overlay().room(&rig.world.peers.for_overlay());
+    let before = (load(&rig).uplink_kb_per_s, room(&rig));
+    for _ in 0..20 {
+        rig.world.wait(ms(100));
+        let World { cx, peers, .. } = &mut rig.world;
+        peers.capacity.on_arrival(cx.now, 600_000);
+        peers.capacity.on_cpu_load(cx, 1.0, ms(100));
+    }
+    assert!(2 * load(&rig).uplink_kb_per_s < before.0);
+    let full = (rig.contacts().cost().tuning.max_load * 8.0) as usize + MIN_ROOM;
+    assert_eq!([before.1, room(&rig)], [full; 2]);
+}
+
+#[test]
 fn the_room_is_a_few_times_a_fair_load_and_only_a_peer_that_insists_gets_in_beyond_it() {
     let mut rig = Rig::mesh(64);
     let max_load = rig.contacts().cost().tuning.max_load;
