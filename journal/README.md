@@ -12,7 +12,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [A ledger of many blocks](a-ledger-of-many-blocks.md).
 - [A shared guard on etcd, and a second guard file](shared-guard.md): the client, a restored etcd, and what both cost.
 - [One signing rule](one-signing-rule.md), which survives backups and spares, and [votes for slots](votes-for-slots.md).
-- [Address records](address-records.md): finding a node that has moved, without a way to aim the network. [What operators met](what-operators-met.md).
+- [Address records](address-records.md): finding a node that has moved, without a way to aim the network. [Several paths, sentries and floods](paths-and-sentries.md). [What operators met](what-operators-met.md).
 - [The live path behind a seam](live-path-behind-a-seam.md), [a core of parts](a-core-of-parts.md), and [custody in parts](custody-in-parts.md).
 
 ## Coding and the three hops

@@ -50,5 +50,4 @@ A record that named a victim drew 20 probes in 30 s from the five nodes that its
 - **The 10 s are not shown for a large set.** With 140 processes on four cores, 90 movers were ready after 35 s in one run, and not all after 50 s in two, one of them since the mend above. A restart in place took 11 s. In that last run half of the probes failed.
   The likely causes, not told apart, are the CPU and the gate: a probe has no pass, and all came from one host. A probe inside the transport would have a pass, and could become the link, which halves the handshakes.
 - An attacker that knows the /24 to which a validator will move can spend that network's ration. The mover's own dials still prove its address, unless a router rewrites them.
-- With several proven addresses a dial takes the first, and a link stays where it is. Probes use a socket of their own, which a node behind sentries must not do.
 - The record's extension is signed and passed on, so a later release can mark addresses as relays without a feature.
