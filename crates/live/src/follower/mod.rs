@@ -141,9 +141,11 @@ impl Follower {
         self.arrival(root).map(|arrival| &arrival.held)
     }
 
-    /// The live blocks that are coming, or wait for their turn at their proposer.
+    /// The live blocks that are coming, or wait for their turn at their proposer. An announcement alone is not enough: a
+    /// source outside the validator set gets no block until custody has it search.
     pub fn arriving(&self) -> impl Iterator<Item = Root> {
-        let live = self.arrivals.iter().filter(|arrival| arrival.reason == Reason::Live);
+        let is_coming = |it: &&Arrival| it.held.count() > 0 || it.idle < STALLED;
+        let live = self.arrivals.iter().filter(|it| it.reason == Reason::Live).filter(is_coming);
         live.map(|arrival| arrival.id.root)
             .chain(self.upstreams.iter().flat_map(|it| it.asks.queued()))
     }
