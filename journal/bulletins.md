@@ -32,3 +32,26 @@ A recipe is now pushed in its block's place if it needs no parity and its turn h
 A small block goes whole from two sources, as pieces. One message would have been less code, but messages are not paced behind the validators' traffic, and a seat holder could draw 16 kB at once.
 
 **Deputies stay.** In a network that is not public a validator admits no key that it has not been told of, so the trees cannot replace them.
+
+## Figures
+
+Each is one simulation of a file in `scenarios/followers`, on its own seed. Times are p99 in seconds. None was run without the change, so what each gains is by reasoning: six places would have made a fifth of the crowd ready at most, and plain stripes cost 1.3 times the block or more.
+
+| scenario | validators | followers | ready at a publish | download |
+|---|--:|--:|--:|--:|
+| `a-crowd-with-no-places` | 0.18 | 0.39 | 100% | 1.96 of 50 kB |
+| `a-crowd-among-liars` | 0.17 | 0.31 | 100% | 1.93 of 50 kB |
+| `a-crowd-and-compressed-blocks` | 0.21 | 0.48 | 100% | 0.56 of 1 MB that compresses to 0.4; 0.61 on real processes |
+| `a-crowd-and-small-blocks` | 0.16 | 0.28 | 100% | 3.5 of 4 kB |
+
+## Mended beside it
+
+| fault | cause | now |
+|---|---|---|
+| a follower of leavers was ready, and got no block unasked for 18 s | a leaver announces a block that it does not have. That counted as arriving, so repair waited 15 s, and searched 3 s later | an announcement counts for 1 s of silence, and a follower of outsiders searches at once |
+| a withholding relay counted as working again after a pause in the blocks | misses were forgiven by time, even at a source that still had its seat | only a source with no seat is forgiven |
+| a follower with no place got no certificate | it asked only named upstreams | it asks two sources. Any two would flood all trees, so a relay asks its own stripe's parents |
+| a block that all had lost held up the feed | the reader waited for repair | a gap, `lost`, after 10 s of readiness |
+| a relay that moved with its upstreams was not found | only they had its record, and nobody looked them up | a stranded follower also asks validators where others are |
+
+The first fix for the leavers made such a follower unready. Two cases of the released behaviour then failed, since they need a joiner's or a leaver's follower to be ready.

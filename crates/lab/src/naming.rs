@@ -35,10 +35,9 @@ pub(crate) fn to_simulator(
     world @ (plan, _): (&Plan, &Chain),
     node: usize,
 ) -> Box<dyn Engine> {
-    let others = plan.node.entry_places.filter(|_| plan.followers_of(node).next().is_some());
     let places = Places::new(
         &Chain::keys(plan, plan.listed_at(node)),
-        others.map(usize::from),
+        plan.open_places_at(node),
         plan.is_public(),
     );
     let (taken, refused) = Default::default();

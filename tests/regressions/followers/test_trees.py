@@ -114,6 +114,7 @@ def test_a_follower_that_its_upstream_turns_away_is_ready_and_learns_what_it_has
     net.advance(40)
     until(follower.is_ready, 60, "the follower is not ready")
     assert follower.custody(missed) and net[1].status()["followers"] == 0
+    assert happens(lambda: follower.certificate(missed), 30)
     assert_reaches(net, 41, [follower])
     net[1].stop()
     until(lambda: not follower.is_ready(), 60, "it stays ready with no word from its upstream")

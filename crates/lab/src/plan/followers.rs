@@ -35,6 +35,11 @@ impl Plan {
         if fit && self.node.entry_places.is_none() { followers } else { Vec::new() }
     }
 
+    /// How many places this node has for other followers, unless it has the default.
+    pub fn open_places_at(&self, node: usize) -> Option<usize> {
+        self.node.entry_places.filter(|_| self.followers_of(node).next().is_some()).map(usize::from)
+    }
+
     /// Whether the roster lets anybody follow. With no followers it does not.
     pub fn is_public(&self) -> bool {
         self.node.public && !self.followers().is_empty()

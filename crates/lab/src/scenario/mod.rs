@@ -369,7 +369,7 @@ pub struct NodeSettings {
     pub compress: bool,
     /// Whether the roster lets anybody follow. If not, a node serves only the followers that name it.
     pub public: bool,
-    /// If given, a simulated node that followers name lists none of them, and has so many places.
+    /// If given, a node that followers name lists none of them, and has so many places.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub entry_places: Option<u8>,
     /// The most that a node sends to its followers.

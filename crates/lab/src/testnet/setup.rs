@@ -99,6 +99,7 @@ impl Setup {
                 tick_us: tuning.tick_us,
                 upstreams: self.upstreams(index),
                 followers: Chain::keys(&self.plan, self.plan.listed_at(index)),
+                other_followers: self.plan.open_places_at(index),
                 serve_mbps: self.plan.node.serve_mbps,
                 ..ConfigFile::new(&roster, self.listen(index), self.api(index))
             };

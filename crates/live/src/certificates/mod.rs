@@ -33,6 +33,7 @@ use self::search::Search;
 use self::turns::Turns;
 use crate::catalog::{Catalog, MAX_ROOTS};
 use crate::cx::Cx;
+use crate::follower::Follower;
 use crate::overlay::Overlays;
 use crate::peers::Peers;
 use crate::seam::Report;
@@ -61,6 +62,7 @@ pub(crate) struct Context<'a> {
     pub peers: &'a Peers,
     pub overlays: &'a Overlays,
     pub catalog: &'a Catalog,
+    pub follower: &'a Follower,
 }
 
 impl Context<'_> {

@@ -231,7 +231,7 @@ impl Search {
             self.asker.ask_at = cx.now + FOLLOWER_RETRY;
             // Its upstreams make the attempts, so a repeat does not go before new wishes.
             self.asker.attempts = USUAL_ATTEMPTS;
-            for upstream in (0..at.config.upstreams.len() as u32).map(PeerId) {
+            for upstream in at.follower.certifiers() {
                 cx.raise(Signal::Tell(
                     upstream,
                     Certify::WantCertificate { header, threshold }.into(),

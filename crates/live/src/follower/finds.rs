@@ -20,6 +20,7 @@ use crate::cx::Cx;
 use crate::seam::{Fetch, Priority};
 use crate::serving::MAX_FEEDS;
 use crate::wire::Message;
+use crate::wire::relay::Small;
 use crate::{PeerId, Time};
 
 /// Old blocks are asked for until so many are under way, which leaves room for live ones.
@@ -107,7 +108,16 @@ impl Follower {
         if named.is_empty() { others.collect() } else { named }
     }
 
-    /// Asks each of those for the `lacking` roots whose turn has come there.
+    /// The sources that are asked for certificates, which prove themselves: the named ones, and two others while none of those
+    /// answers. A relay takes the parents of its own stripe, so that a request climbs one tree and does not flood them all.
+    pub fn certifiers(&self) -> Vec<PeerId> {
+        let is_alone = !self.named().iter().any(Upstream::answers);
+        let mut others = Vec::from_iter(self.seated().filter(|it| is_alone && !it.is_named()));
+        others.sort_by_key(|it| (!it.is_validator, it.small() != Small::Whole));
+        self.named().iter().chain(others.into_iter().take(2)).map(|it| it.peer).collect()
+    }
+
+    /// Asks each of the [`keepers`](Self::keepers) for the `lacking` roots whose turn has come there.
     pub fn find(&mut self, cx: &Cx, lacking: BTreeMap<Root, &Fetch>) {
         (self.finds.passed_at, self.finds.due_at) = (cx.now, Time::NEVER);
         for upstream in &mut self.upstreams {

@@ -11,8 +11,12 @@ impl Live {
         &mut self,
         step: impl FnOnce(&mut Certificates, &mut Cx, &Context) -> T,
     ) -> T {
-        let Self { config, peers, overlays, catalog, .. } = self;
-        step(&mut self.certificates, &mut self.cx, &Context { config, peers, overlays, catalog })
+        let Self { config, peers, overlays, catalog, follower, .. } = self;
+        step(
+            &mut self.certificates,
+            &mut self.cx,
+            &Context { config, peers, overlays, catalog, follower },
+        )
     }
 
     pub(super) fn on_want_certificate(&mut self, header: Header, threshold: Threshold) {
