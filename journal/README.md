@@ -108,7 +108,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [One rig and one checker](one-rig.md) for the tests on real processes.
 - [Faults under load, checked against each promise](faults-under-load.md).
 - [The tests that changed with wire version 5](changed-tests-of-wire-5.md): a verdict on each, and which got weaker.
-- [The tests that changed with deadlines and trees](changed-tests-of-deadlines-and-trees.md): a verdict on each, and a measure that reads lower.
+- [The tests that changed with deadlines and trees](changed-tests-of-deadlines-and-trees.md): a verdict on each, and a measure that reads lower. [Those that changed with paths and bulletins](changed-tests-of-paths-and-bulletins.md).
 - [The known issues after the ledger](known-issues-after-the-ledger.md), and [earlier ones in figures](known-issues-in-figures.md).
 - [What strict histories still find](what-strict-histories-still-find.md).
 - [A quicker CI](a-quicker-ci.md).
