@@ -5,7 +5,7 @@ Each test, scenario and checker that changed after `1cc0272c` was compared with 
 
 ## Issues that were closed on one seed
 
-An expected failure that passes on its seed need not be mended. We ran two of them on seeds 1 to 10, at `db9a6ffd`.
+An expected failure that passes on its seed need not be mended. We ran the scenarios of two of them on seeds 1 to 10, at `db9a6ffd`.
 
 | was | limit | the slowest live block | verdict |
 |---|--:|---|---|
@@ -30,6 +30,7 @@ An expected failure that passes on its seed need not be mended. We ran two of th
 | The CPU's meter, and `PeakMeter` | As strict. The tests of `load.rs` moved to `cpu.rs`, with their values |
 | The golden vectors, and the fuzzer's trees | Justified: a subscription has one more byte, and wire version 5 is unreleased |
 | A lost block in the feed, and a moved relay | Stricter: no longer expected to fail. Only the nightly job runs them |
+| `test_a_follower_of_leavers_…` | Stricter. It is required, and the follower must get the block, where "not ready" had been enough |
 | `test_blocks_are_on_time_in_each_flood`, which is new | It has one limit for all floods. Short junk misses it and is an expected failure, with a known issue. Nothing that was required became one |
 
 Wholly new tests were only sampled. The limits on time for paths and sentries are all nightly, and two of them [failed on a starved host](paths-and-sentries.md#measured).
