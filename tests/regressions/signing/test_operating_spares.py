@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from regressions.signing.format_5 import has_key
 from regressions.signing.twins import (
     BY_CLOCK,
     GRANT_WAIT_S,
@@ -46,13 +47,17 @@ def with_spare(network, guard="peers", **options):
 @pytest.mark.parametrize("end", ENDS)
 @pytest.mark.parametrize("release", ["this", "format 5"])
 def test_one_host_signs_after_all_have_stopped(network, swell, format_5, release, end):
-    """It needs no promotion, unless the earlier release has left both disks as spares."""
+    """It needs no promotion, unless the earlier release has left both disks as spares. That one
+    does so if either host ends before it has heard of the other's stop."""
     net, spare = with_spare(network, build=swell if release == "this" else format_5)
     ENDS[end](net[0], spare)
     for node in net[1:]:
         node.stop()
+    are_spares = release == "format 5" and not (has_key(net[0]) or has_key(spare))
+    print(f"both disks are spares: {are_spares}")
+    require(end != "killed" or not are_spares, "a crash has made a spare of the active node")
     net.start(nodes=net.nodes, build=swell)
-    if (release, end) == ("format 5", "spare killed in the handover"):
+    if are_spares:
         time.sleep(5)
         assert any(map(promote, [net[0], spare]))
     assert len(race([net[0], spare], GRANT_WAIT_S)) == 1, [it.readiness() for it in net.nodes]
