@@ -4,6 +4,7 @@ import re
 
 ROUTES = {
     "advance": r"POST /v1/slots/(?P<slot>\d+)",
+    "give": r"POST /v1/epochs",
     "publish": r"POST /v1/slots/(?P<slot>\d+)/block",
     "write_stream": r"POST /v1/slots/(?P<slot>\d+)/stream",
     "read_stream": r"GET /v1/slots/(?P<slot>\d+)/stream",

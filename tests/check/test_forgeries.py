@@ -309,6 +309,32 @@ def a_certificate_is_refused(f):
     f.refuse(f.last("publish"), "invalid", 422, path="/v1/certificates/verify")
 
 
+def _lacks_set(f, slot, **first_set):
+    """The second set begins in slot 10. A node starts in `slot`, and lacks the first."""
+    publish = f.last("publish")
+    f.add(publish, path="/v1/epochs", asked={"first_slot": 10}, said={})
+    f.add(publish, path=f"/v1/slots/{slot}", said={})
+    f.restart(1)
+    f.entries[-1]["sets"][0].update(first_set)
+    asked, path = publish["said"]["certificate"], "/v1/certificates/verify"
+    f.refuse(publish, "no_validator_set", 409, path=path, asked=asked, node=1, run=2)
+
+
+@caught_by(None)
+def a_new_process_lacks_an_expired_set(f):
+    _lacks_set(f, 110)
+
+
+@caught_by("certificates_have_a_third_and_verify")
+def a_new_process_lacks_a_set_that_is_partly_retained(f):
+    _lacks_set(f, 105)
+
+
+@caught_by("certificates_have_a_third_and_verify")
+def a_new_process_lacks_an_expired_set_that_has_a_last_slot(f):
+    _lacks_set(f, 110, last_slot=9)
+
+
 @caught_by("every_key_recovers")
 def a_key_stays_unready(f):
     f.note("recovery", None, unready={"node 1": None})

@@ -15,6 +15,8 @@ from .disks import Disk
 from .knobs import Knobs
 from .steps import require, until
 
+SET_BOUNDS = ("first_slot", "last_slot")
+
 
 class Node(Api):
     """A case may change `build`, `flags`, `environment` and `prefix`, for the next start.
@@ -85,7 +87,9 @@ class Node(Api):
         is_current = self.build == builds.swell()
         entry = self.note("start", key=self.key, is_current=is_current, flags=list(map(str, flags)))
         with contextlib.suppress(OSError, ValueError), open(roster, "rb") as file:
-            entry["roster"] = {k: v for k, v in tomllib.load(file).items() if k != "epoch"}
+            entry["roster"] = tomllib.load(file)
+            sets = entry["roster"].pop("epoch", [])
+            entry["sets"] = [{name: it.get(name) for name in SET_BOUNDS} for it in sets]
         with open(self.log_path, "a") as log:
             # The node inherits that SIGXFSZ is ignored, which `Disk.limit_files` relies on.
             options = {"stderr": log, "env": os.environ | self.environment}
