@@ -3,6 +3,7 @@
 Each member has a host of its own, so it can be cut off from the nodes and from the other members.
 """
 
+import base64
 import json
 import os
 import shutil
@@ -112,10 +113,14 @@ class Etcd:
         return done.stdout
 
     def entries(self, node):
-        """The values of a key's record, by the last part of their names."""
-        lines = self.must("get", "--prefix", f"/swell/{node.key}/").split("\n")
-        pairs = zip(lines[::2], lines[1::2], strict=False)
-        return {name.rsplit("/", 1)[-1]: value for name, value in pairs}
+        """The values of a key's record, by the last part of their names. An enrolment is binary,
+        so each byte of a value becomes one character."""
+        found = json.loads(self.must("get", "--prefix", f"/swell/{node.key}/", "-w", "json"))
+
+        def text(entry, field):
+            return base64.b64decode(entry.get(field, "")).decode("latin-1")
+
+        return {text(it, "key").split("/")[-1]: text(it, "value") for it in found.get("kvs", [])}
 
     def leader(self):
         def leads(member):
