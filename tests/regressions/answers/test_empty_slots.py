@@ -5,7 +5,7 @@ import time
 import pytest
 
 from regressions.answers.asking import Certified, by_clock, ending
-from rig import background, block, in_parallel
+from rig import background, block, in_parallel, until
 
 pytestmark = pytest.mark.seconds(40)
 
@@ -44,8 +44,9 @@ def test_a_crash_breaks_a_stream_while_the_next_slot_is_in_use(network, followin
     # A proposer that stays up withdraws its stream when the writer goes away.
     slot = net.next_turn(net[0])
     reader = background(ending, net[1], slot, 30_000)
+    slices = net[1].follow_stream(slot, timeout_ms=30_000)
     stream = net[0].open_stream(slot).write(block(50_000))
-    time.sleep(0.4)
+    until(lambda: len(slices.body) > 1000, 10, "no slice has come", pause=0.01)
     stream.abandon()
     assert reader.result() == "abandoned"
 

@@ -5,6 +5,7 @@ import time
 import pytest
 
 from regressions.answers.asking import Certified, by_clock, cut_off, ending
+from regressions.steps import start_together
 from rig import require
 
 pytestmark = pytest.mark.seconds(45)
@@ -23,9 +24,9 @@ def handing_over(network, old, new, first_slot):
 def test_a_new_set_makes_a_quorum_of_the_small_side_of_a_cut(network, trigger):
     """In the control the new set has all seven validators, so that side stays cut off."""
     net = by_clock(network, 7, stakes=[1, 1, 1, 1, 1, 0, 0])
-    net.up(nodes=net[:5])
+    net.up(nodes=net[:5]).start(nodes=net[5:])
     first = net.slot() + 18
-    net.start(nodes=net[5:]).give(net.epoch(first, net[2:] if trigger else net[:]))
+    net.give(net.epoch(first, net[2:] if trigger else net[:]))
     time.sleep(3)
     with cut_off(net, net[3:]):
         net.reach(net.slot() + 2)
@@ -60,7 +61,8 @@ def test_a_new_set_starts_while_the_old_one_is_paused(network, trigger):
 def test_a_cut_begins_in_the_old_sets_last_slot(network, trigger):
     """In the control it begins eight slots earlier."""
     net, old, new = handing_over(network, [0, 1, 2, 3], [3, 4, 5, 6], 20)
-    net.start().wait_ready(old)
+    start_together(net)
+    net.wait_ready(old)
     require(net.slot() < 11, "the start was too slow")
     net.wait_for_slot(18.8 if trigger else 10.8)
     with cut_off(net, new):
@@ -73,7 +75,8 @@ def test_a_cut_begins_in_the_old_sets_last_slot(network, trigger):
 @pytest.mark.bug("W92")
 def test_a_joiner_catches_up_from_joiners_that_have_none_of_the_old_blocks(network, trigger):
     net, old, new = handing_over(network, [0, 1, 2, 3], [4, 5, 6, 7], 14)
-    net.start(nodes=net[:7]).wait_ready(old)
+    start_together(net[:7])
+    net.wait_ready(old)
     certified = Certified(net[0])
     net.wait_for_slot(18)
     certified.assert_known(new[:3], 0)

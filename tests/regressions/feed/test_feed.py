@@ -94,7 +94,7 @@ def test_each_block_comes_once_while_readers_and_node_are_killed(network, role, 
     threads = [background(it, random.Random(seed)) for it in (publish, kill_indexers)]
     until(lambda: os.path.getsize(printed.name), 30, "swell follow prints nothing")
     draw, end = random.Random(seed + 1), time.monotonic() + 25
-    while time.monotonic() < end:
+    while time.monotonic() < end or (len(published) <= 100 and time.monotonic() < end + 100):
         time.sleep(draw.uniform(0, 3))
         if trigger:
             node.kill()

@@ -75,14 +75,14 @@ def archive_with_a_sole_copy(network):
     slot, data = publish(net)
     until(lambda: blocks_of(feed(archive)), 10, "the archive lacks the block")
     wait_until_deleted(net, slot)
-    return archive, slot, data
+    (root,) = (line["root"] for line in feed(archive) if line["type"] == "block")
+    return archive, slot, root, data
 
 
 @pytest.mark.loss
 @pytest.mark.seconds(25)
 def test_an_archive_keeps_its_blocks_through_a_wrong_clock(network, trigger):
-    archive, slot, data = archive_with_a_sole_copy(network)
-    root = feed(archive)[1]["root"]
+    archive, slot, root, data = archive_with_a_sole_copy(network)
     archive.stop()
     archive.clock.skew(30 * 86_400 * trigger)
     archive.start()
@@ -104,8 +104,8 @@ def test_an_archive_with_a_sole_copy_is_not_safe_to_wipe(network):
 @pytest.mark.loss
 @pytest.mark.seconds(30)
 def test_an_archive_keeps_its_blocks_if_one_upstream_shares_its_wrong_clock(network, trigger):
-    archive, slot, data = archive_with_a_sole_copy(network)
-    root, upstream = feed(archive)[1]["root"], archive.network[1]
+    archive, slot, root, data = archive_with_a_sole_copy(network)
+    upstream = archive.network[1]
     upstream.clock.skew(30 * 86_400 * trigger)
     archive.clock.skew(30 * 86_400)
     happens(lambda: archive.custody(root) == 0, 14)

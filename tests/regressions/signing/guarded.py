@@ -33,6 +33,10 @@ def standing_by(spare, slot=None):
     return spare
 
 
+def wait_for_a_slice(node, slot):
+    until(lambda: node.read_stream(slot, timeout_ms=1500).body, 8, "no slice has come")
+
+
 def seconds_until_certified(net, node, began, limit=30):
     """Has a node offer a block for the clock's slot, until one is certified."""
 

@@ -4,8 +4,8 @@ import time
 
 import pytest
 
-from regressions.signing.guarded import signing, standing_by
-from rig import Fault, block, happens, require
+from regressions.signing.guarded import signing, standing_by, wait_for_a_slice
+from rig import Fault, block, happens
 
 
 def alone(network):
@@ -60,7 +60,7 @@ def test_a_frozen_disk_ends_a_publish_in_time(network, call):
     node, data = net.wait_ready()[0], block(300_000)
     if call == "finish_stream":
         stream = node.open_stream(1).write(data)
-        require(net[1].read_stream(1, timeout_ms=1500).body, "no slice has come")
+        wait_for_a_slice(net[1], 1)
     with node.disk.frozen():
         if call == "open_stream":
             stream = node.open_stream(1).write(data[:1000])
@@ -102,7 +102,7 @@ def test_a_stream_that_outlasts_its_quorum_says_so_at_its_end(network, slots):
         net.advance(1)
     net.wait_ready().reach(1)
     stream = net[0].open_stream(1).write(block(300_000))
-    require(net[1].read_stream(1, timeout_ms=1500).body, "no slice has come")
+    wait_for_a_slice(net[1], 1)
     net.links.cut([net[0]])
     # The grants end after 20 s. By the clock, the slot then ends while the node waits for them.
     for _ in range(24):

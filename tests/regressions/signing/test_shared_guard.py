@@ -7,7 +7,13 @@ import time
 
 import pytest
 
-from regressions.signing.guarded import guarded, seconds_until_certified, signing, standing_by
+from regressions.signing.guarded import (
+    guarded,
+    seconds_until_certified,
+    signing,
+    standing_by,
+    wait_for_a_slice,
+)
 from rig import background, block, happens, in_parallel, require, until
 
 pytestmark = pytest.mark.second_signature
@@ -53,7 +59,7 @@ def test_a_paused_machine_refuses_the_slot_that_its_clone_has_signed(network, is
     clone = net.add_clone(original)
     if is_stream:
         stream = original.open_stream(2).write(block(300_000))
-        require(net[1].read_stream(2, timeout_ms=1500).body, "no slice has come")
+        wait_for_a_slice(net[1], 2)
     with original.clock.machine_paused():
         clone.start().advance(2)
         first = clone.wait_ready().offer(2, block())
@@ -68,7 +74,7 @@ def test_a_clone_of_an_open_stream_leaves_the_slot_to_its_original(network):
     net, _ = guarded(network)
     original = net[0]
     stream = original.open_stream(1).write(block(300_000))
-    require(net[1].read_stream(1, timeout_ms=1500).body, "no slice has come")
+    wait_for_a_slice(net[1], 1)
     clone = net.add_clone(original)
     clone.start().advance(1)
     replies = in_parallel(lambda call: call(), [stream.finish, lambda: clone.offer(1, block())])
@@ -200,7 +206,7 @@ def test_a_stream_is_not_signed_once_its_mark_has_been_replaced(network):
     """A clone of the process's memory has the stream's mark, and may end the stream first."""
     net, etcd = guarded(network)
     stream = net[0].open_stream(1).write(block(300_000))
-    require(net[1].read_stream(1, timeout_ms=1500).body, "no slice has come")
+    wait_for_a_slice(net[1], 1)
     names = etcd.must("get", "--prefix", "--keys-only", "/swell/").split()
     etcd.must("put", next(name for name in names if "/slots/" in name), "00" * 32)
     assert "to another block" in stream.finish()["message"]
