@@ -305,7 +305,7 @@ impl Egress {
     }
 
     /// A client has begun to publish a block of this length, so the cap is in force. The block's control comes
-    /// before handshakes, unless it `needs_links` to peers whose answers it must have before it is signed.
+    /// before handshakes, unless it `needs_links` to be signed or to spread.
     pub fn on_publishing(&mut self, now: Time, slot: Slot, block_bytes: u64, needs_links: bool) {
         self.cap.begin_advance(
             now,
@@ -317,8 +317,15 @@ impl Egress {
     }
 
     /// Gives one of this node's own blocks its credit, unless it has one that binds.
-    pub fn on_publish(&mut self, now: Time, slot: Slot, block: Alias, block_bytes: u64) {
-        self.on_publishing(now, slot, block_bytes, false);
+    pub fn on_publish(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        block: Alias,
+        block_bytes: u64,
+        needs_links: bool,
+    ) {
+        self.on_publishing(now, slot, block_bytes, needs_links);
         if !self.cap.binds(now, block) {
             self.cap.earn(now, block, now, block_bytes);
             self.cap.end_advance(now, Advance::Publishing(slot));

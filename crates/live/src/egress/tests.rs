@@ -48,7 +48,7 @@ impl Rig {
     }
 
     fn publish(&mut self, block_bytes: u64) {
-        self.egress.on_publish(self.world.now(), MY_SLOT, OWN, block_bytes);
+        self.egress.on_publish(self.world.now(), MY_SLOT, OWN, block_bytes, false);
     }
 
     /// A new process, which finds the header of a block of its own.
@@ -180,7 +180,7 @@ fn a_block_that_has_spread_leaves_its_allowance_to_upkeep_and_still_keeps_the_ca
 fn control_about_one_block_spends_no_other_blocks_credit() {
     let (mut rig, later, stranger) = (Rig::new(FAST), OTHER, 9);
     rig.publish(0);
-    rig.egress.on_publish(START, MY_SLOT + 1, later, 0);
+    rig.egress.on_publish(START, MY_SLOT + 1, later, 0, false);
     for (block, least, most) in [(OWN, 0.25, 1.0), (later, 0.25, 1.0), (stranger, 2.0, 20.0)] {
         let talk = |_| {
             rig.wait(ms(1), true);
@@ -381,6 +381,9 @@ fn a_node_that_may_have_published_starts_with_no_burst_until_its_peers_clear_it(
     rig.egress.on_publishing(later, MY_SLOT, 0, false);
     let beside_a_block = rig.egress.affordable_handshakes(later).unwrap();
     assert!((1..handshakes).contains(&beside_a_block), "a block's control comes first");
+    rig.egress.on_publish(later, MY_SLOT, OWN, 0, true);
+    let for_links = rig.egress.affordable_handshakes(later).unwrap();
+    assert!(for_links > beside_a_block, "unless the block needs links");
 }
 
 #[test]
@@ -388,7 +391,7 @@ fn overhead_gets_a_share_of_the_uplink_but_under_the_cap_only_what_the_smallest_
     let rate = |uplink, published: &[u64], is_flowing| {
         let mut rig = Rig::new(uplink);
         for (block, &block_bytes) in (OWN..).zip(published) {
-            rig.egress.on_publish(START, block.into(), block, block_bytes);
+            rig.egress.on_publish(START, block.into(), block, block_bytes, false);
         }
         rig.greedy_rate(is_flowing)
     };
@@ -619,7 +622,7 @@ fn a_favoured_peer_goes_before_the_greedy_and_the_cap_still_holds() {
 fn a_later_blocks_headers_take_no_messages_past_an_earlier_blocks_credit() {
     let mut rig = Rig::new(FAST);
     rig.publish(0);
-    rig.egress.on_publish(START, MY_SLOT + 1, OTHER, 2_000_000);
+    rig.egress.on_publish(START, MY_SLOT + 1, OTHER, 2_000_000, false);
     let is_sent = |&peer: &PeerId| {
         let subjects = Some(vec![Subject::Transfer(OWN), Subject::Transfer(OTHER)]);
         let packet = ControlPacket { peer, bytes: 1000, subjects };

@@ -29,8 +29,16 @@ pub(super) struct Witnesses {
 
 impl Live {
     pub(super) fn on_publishing(&mut self, slot: Slot, block_bytes: u64) {
-        self.egress.on_publishing(self.cx.now, slot, block_bytes, !self.witnesses.is_complete);
+        let needs_links = !self.witnesses.is_complete || self.is_short_of_links();
+        self.egress.on_publishing(self.cx.now, slot, block_bytes, needs_links);
         self.overlays.on_publishing(&mut self.cx, &self.peers.links);
+    }
+
+    /// A shared guard lets a new process sign before it has dialled its lanes. With under two links for each lane, its
+    /// block gets too few seeds and collectors.
+    fn is_short_of_links(&self) -> bool {
+        let lanes = self.peers.members.current_epoch().lanes().count();
+        self.config.guard_mode.id().is_some() && self.peers.links.live().count() < 2 * lanes
     }
 
     pub(super) fn on_publish(&mut self, slot: Slot, block: Arc<Encoded>) {
@@ -48,7 +56,7 @@ impl Live {
         }
         let is_known = self.catalog.get(id).is_some_and(|it| it.label.header() == Some(&header))
             || (is_late && self.egress.draws.is_own(id.root));
-        let cx = &mut self.cx;
+        let (needs_links, cx) = (self.is_short_of_links(), &mut self.cx);
         let block_bytes = header.commitment.layout().block_bytes();
         self.catalog.add_own(cx, signed, &self.peers);
         let record = self.catalog.get(id).expect("it has just been added");
@@ -57,7 +65,7 @@ impl Live {
         // Items that never left are either in the block or unused, and have paid for others.
         let taken_bytes = self.ahead.taken_bytes(slot) + self.streams.on_publish(slot);
         let capped_bytes = (block_bytes + unused_bytes).max(taken_bytes);
-        self.egress.on_publish(cx.now, slot, record.alias, capped_bytes);
+        self.egress.on_publish(cx.now, slot, record.alias, capped_bytes, needs_links);
         let items = self.egress.take_over_items(cx.now, slot, record.alias, block_bytes);
         if !is_known {
             let left_bytes = self.egress.left_bytes(record.alias).unwrap_or(0);

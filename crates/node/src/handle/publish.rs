@@ -146,6 +146,10 @@ impl Node {
                     return Err(self.with_guards_fault(Error::Refused(cause)));
                 }
                 (Ok(answer), _) => return answer.map_err(|error| self.with_guards_fault(error)),
+                // Only a repeat could still succeed, and the caller may have a later turn to use.
+                (Err(wait), Some(cause)) if wait.is_too_late => {
+                    return Err(self.with_guards_fault(Error::Refused(cause)));
+                }
                 (Err(wait), earlier) => {
                     cause_while_on_time = wait.is_on_time.then(|| wait.cause.clone()).or(earlier);
                     wait
@@ -186,6 +190,8 @@ struct Wait {
     /// The refusal to give if the wait is in vain.
     cause: PublishError,
     is_on_time: bool,
+    /// True if the slot has passed, and the key is not known to have signed it.
+    is_too_late: bool,
     /// True if the node must dial more peers than the block's cap would allow.
     is_uncapped: bool,
     /// In real time.
@@ -196,9 +202,11 @@ impl Wait {
     fn of(driver: &Driver, slot: Slot, patience: Duration) -> Self {
         let swarm = driver.swarm();
         let hindrance = swarm.hindrance().filter(|&it| it != Hindrance::Asking);
+        let is_on_time = swarm.live().members().is_time_for(slot);
         Self {
             cause: hindrance.map_or(PublishError::CatchingUp, PublishError::Hindered),
-            is_on_time: swarm.live().members().is_time_for(slot),
+            is_on_time,
+            is_too_late: !is_on_time && slot < swarm.slot() && swarm.signed(slot).is_none(),
             is_uncapped: swarm.must_dial_to_sign(),
             patience: driver.clock.real(patience),
         }

@@ -3,11 +3,12 @@
 //! A key has one link, and the process that has it keeps it for as long as it answers. A connection from
 //! another address is *set aside*: the protocol does not see it, and it carries only [`TwinFrame`]s and
 //! [`Spare`] messages. This node passes beacons between the two processes, which then decide for themselves which one has the links.
+//! If a shared guard has decided that, the process with its newest lease gets the link at once.
 //!
 //! A process on standby sets all its own connections aside, and keeps a few to hear its twin through. It
 //! neither dials nor answers dials, so it takes no link from the active process.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
@@ -33,14 +34,14 @@ const RELAYS: usize = 4;
 const STANDBY_GAP: Duration = Duration::from_millis(750);
 /// A link is taken over only if at least this many frames went unanswered, since a few may be lost.
 const MIN_UNANSWERED: u32 = 4;
-/// A process with its shared guard's lease needs only so many, and so long a silence. A mistake costs its twin a dial.
-const LEASED_TAKEOVER: (u32, Duration) = (2, Duration::from_millis(400));
 
 #[derive(Default)]
 pub struct Twins {
     is_standby: bool,
     /// Oldest first.
     aside: Vec<Aside>,
+    /// The newest revision of a shared guard's lease that a process of each validator has shown.
+    leases: BTreeMap<PeerId, u64>,
     /// For the signer: a peer's request for a beacon, or a beacon that the peer has relayed.
     heard: VecDeque<(PeerId, Option<Box<Beacon>>)>,
     /// For the signer: the two ends of each new link.
@@ -61,8 +62,6 @@ struct Aside {
 enum Role {
     /// The other end wants its key's link.
     Waiting,
-    /// It wants that, and has its shared guard's lease.
-    Leased,
     /// The other end is on standby.
     Spare,
     /// This process is on standby, and has not heard its twin through this connection.
@@ -86,6 +85,13 @@ impl Twins {
 
     fn handles(&self, is_wanted: impl Fn(&Aside) -> bool) -> Vec<ConnectionHandle> {
         self.aside.iter().filter(|aside| is_wanted(aside)).map(|aside| aside.handle).collect()
+    }
+
+    /// True if no process of this key has shown so new a lease before. So each lease takes the link only once, and a
+    /// process that has yet to notice the end of its own cannot take it back.
+    fn note_lease(&mut self, peer: PeerId, revision: u64) -> bool {
+        let newest = self.leases.entry(peer).or_default();
+        revision > std::mem::replace(newest, revision.max(*newest))
     }
 
     fn set_role(&mut self, handle: ConnectionHandle, role: Role) {
@@ -142,7 +148,7 @@ impl Transport {
         let is_addressed = |aside: &Aside| match aside.role {
             Role::Spare => to.is_none_or(|peer| peer == aside.peer),
             Role::Idle | Role::Relay => to == Some(aside.peer),
-            Role::Waiting | Role::Leased => false,
+            Role::Waiting => false,
         };
         for handle in self.twins.handles(is_addressed) {
             if let Some(session) = &mut self.sessions[handle.0] {
@@ -246,7 +252,13 @@ impl Transport {
                         self.demote(now, handle, peer, Role::Spare);
                     }
                     Rank::Standby => self.twins.set_role(handle, Role::Spare),
-                    Rank::Leased => self.twins.set_role(handle, Role::Leased),
+                    Rank::Leased => {
+                        let is_newest = self.twins.note_lease(peer, beacon.presence.revision);
+                        match is_newest && link != Some(handle) {
+                            true => self.give_link(now, handle, peer),
+                            false => self.twins.set_role(handle, Role::Waiting),
+                        }
+                    }
                     _ => {}
                 }
             }
@@ -257,16 +269,13 @@ impl Transport {
     pub(super) fn tend_twins(&mut self, now: Now) {
         while let Some(aside) = self.twins.aside.iter_mut().find(|aside| aside.due <= now.time) {
             let Aside { handle, peer, role, .. } = *aside;
-            let is_waiting = matches!(role, Role::Waiting | Role::Leased);
-            aside.due = now.time + if is_waiting { BEACON_GAP } else { STANDBY_GAP };
+            aside.due = now.time + if role == Role::Waiting { BEACON_GAP } else { STANDBY_GAP };
             match role {
                 Role::Spare => {}
-                Role::Waiting | Role::Leased if self.is_link_free(now.time, peer, role) => {
-                    self.twins.forget(handle);
-                    self.sessions[handle.0].iter_mut().for_each(|session| session.settle(peer));
-                    self.link(now, handle, peer);
+                Role::Waiting if self.is_link_free(now.time, peer) => {
+                    self.give_link(now, handle, peer);
                 }
-                Role::Waiting | Role::Leased => {
+                Role::Waiting => {
                     let both = self.by_peer.get(&peer).copied().into_iter().chain([handle]);
                     self.send_twin_frame(now, both.collect(), &TwinFrame::Prompt);
                 }
@@ -278,16 +287,18 @@ impl Transport {
         }
     }
 
-    fn is_link_free(&self, now: Time, peer: PeerId, role: Role) -> bool {
-        let (least, silence) = match role {
-            Role::Leased => LEASED_TAKEOVER,
-            _ => (MIN_UNANSWERED, TAKEOVER_SILENCE),
-        };
+    fn give_link(&mut self, now: Now, handle: ConnectionHandle, peer: PeerId) {
+        self.twins.forget(handle);
+        self.sessions[handle.0].iter_mut().for_each(|session| session.settle(peer));
+        self.link(now, handle, peer);
+    }
+
+    fn is_link_free(&self, now: Time, peer: PeerId) -> bool {
         let link = self.by_peer.get(&peer).and_then(|handle| self.sessions[handle.0].as_ref());
         link.is_none_or(|session| {
             let (frames, since) = session.unanswered;
             matches!(session.stage, Stage::Dialling(..))
-                || (frames >= least && now - since >= silence)
+                || (frames >= MIN_UNANSWERED && now - since >= TAKEOVER_SILENCE)
         })
     }
 
