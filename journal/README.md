@@ -103,6 +103,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 
 ## How we know
 
+- [Races in the cases on real processes](races-in-the-cases.md), and where a takeover's time went.
 - [Two failures in CI](two-failures-in-ci.md) that left no message, and [the races of real nodes](races-of-real-nodes.md).
 - [A redesign that waited for its simulations](a-redesign-that-waits.md), and what they found.
 - [One rig and one checker](one-rig.md) for the tests on real processes.
