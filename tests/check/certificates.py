@@ -22,7 +22,7 @@ def _may_doubt_its_set(history, call):
     next_first = min((first for first in sets if first > slot), default=None)
     own = sets.get(max((first for first in sets if first <= slot), default=None), {})
     has_expired = next_first is not None and not history.is_retained(next_first - 1, start)
-    return has_expired and own.get("last_slot") is None
+    return bool(given) and has_expired and own.get("last_slot") is None
 
 
 def certificates_have_a_third_and_verify(history):
