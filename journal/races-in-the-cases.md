@@ -43,6 +43,7 @@ A node with no shared guard keeps the reserve, since it has dialled a quorum bef
 | An outcome that the earlier release decides by a race | It leaves two spares if either host ends before it has heard of the other's stop | The case reads both roles from the old disks, and promotes only if both are spares |
 | Binary data read as text | etcd's enrolment has a slot. One of 10, 13 or over 127 broke the rig's parser | It reads JSON |
 | A fixed time for a state | 0.4 or 1.5 s for a stream's first slice; 25 s for 100 blocks | They wait for the slice, and the blocks |
+| A read just after a start | A feed whose log was lost is empty until the new log is synced | The case waits for the blocks |
 | A line's position | A feed begins with an outage if its node started over a retention after genesis | The case takes the block's line |
 | Starts that eat a schedule by the clock | Three cases of a change of sets | Nodes start together, or before the slot is chosen |
 

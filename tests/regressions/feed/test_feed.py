@@ -227,7 +227,9 @@ def test_a_node_that_drains_or_is_alone_still_gives_its_blocks(network):
     until(lambda: net[2].custody(feed(net[1])[-2]["root"]), 10, "the node lacks the block")
     [node.stop() for node in net]
     [file.unlink() for file in net[2].disk.damage().glob("*.feed")]
-    assert blocks_of(feed(net[2].start())) == blocks
+    net[2].start()
+    # The log is made again from custody, and each entry is given once it is synced.
+    assert happens(lambda: blocks_of(feed(net[2])) == blocks, 10)
 
 
 def test_the_blocks_of_a_migrated_directory_are_in_the_feed(network, earlier, swell):
