@@ -7,12 +7,14 @@
 //! So trains check what real traffic *claims*, and once they have refuted a claim, they alone decide.
 
 mod probe;
+mod recovery;
 
 use std::time::Duration;
 
 use tracing::debug;
 
 use self::probe::Probe;
+use self::recovery::Regrowth;
 use super::cut::{Cut, Ground};
 use super::judge::{Finding, Judge};
 use super::loss::{LossTest, Lossy};
@@ -106,6 +108,7 @@ pub(super) struct Controller {
     ceiling: f64,
     judge: Judge,
     cut: Cut,
+    regrowth: Regrowth,
     loss_test: LossTest,
     sharing: Sharing,
     /// Whether a short train has shown far more than a long one, as behind a policer.
@@ -233,6 +236,7 @@ impl Controller {
             ceiling: ceiling.unwrap_or(f64::INFINITY),
             judge: Judge::new(direction),
             cut: Cut::new(remembered.unwrap_or(0.0)),
+            regrowth: remembered.map_or(Regrowth::Unmeasured, |_| Regrowth::Measured),
             loss_test: LossTest::default(),
             sharing: Sharing::default(),
             is_policed: false,
@@ -437,21 +441,6 @@ impl Controller {
         }
     }
 
-    /// Lets a cut of the pace grow older by a period, which `had_pieces` or was idle.
-    pub fn age_cut(&mut self, had_pieces: bool) {
-        let (last, is_up) = (self.last.unwrap_or_default(), self.direction == Direction::Up);
-        if is_up && last.is_full && last.is_congested {
-            self.cut.renew();
-        }
-        // Grants add up to more than the pace, so loss on the way here does not show that it is right.
-        let is_full = last.has_queue || (is_up && last.is_full);
-        let pace = self.cut.end_period(self.rate, had_pieces && !is_full);
-        if pace != self.rate {
-            debug!(direction = ?self.direction, pace, "a cut expires");
-            (self.rate, self.full_at) = (pace, pace);
-        }
-    }
-
     /// Pieces came in that period, on too few paths for a reading. A downlink needs nobody's word for
     /// what has arrived, so two periods that brought clearly more than its estimate still count.
     /// So do those that entries have acknowledged to a proposer in startup. Its bursts may be too few for a
@@ -556,6 +545,8 @@ impl Controller {
                 self.cut.on_delivered(delivered.min(rate));
                 let is_queued =
                     self.direction == Direction::Up && self.last.is_some_and(|it| it.is_congested);
+                let is_loss_alone = self.last.is_some_and(|it| !(it.has_queue && it.is_congested));
+                self.regrowth.on_overload(is_loss_alone, rate, self.cut.shown());
                 if GROWTH * rate < self.cut.shown() {
                     let ground = if is_queued { Ground::Queue } else { Ground::Weak };
                     self.cut.on_overload(ground, rate);
@@ -564,7 +555,7 @@ impl Controller {
             TrainPassed(delivered) | Carried(delivered) | Queued(delivered) => {
                 self.cut.on_delivered(delivered.min(rate));
             }
-            TrainFilled { .. } => {}
+            TrainFilled { .. } => self.regrowth = Regrowth::Measured,
         }
         if matches!(event, Overloaded(_) | TrainFilled { .. } | Queued(_)) {
             self.full_at = rate;

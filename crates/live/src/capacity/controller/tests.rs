@@ -50,6 +50,25 @@ fn queues_in_front_of_the_helpers_do_not_end_a_downlinks_startup() {
 }
 
 #[test]
+fn an_unmeasured_uplink_that_loss_has_cut_regrows_but_not_to_its_guess() {
+    let mut controller = Controller::new(Tuning::default(), Direction::Up, None, None);
+    for offered in [RATE; 3].into_iter().chain([RATE / 8.0; 7]) {
+        controller.on_traffic(reading(offered, 10.0, 0.6), 0.4 * offered, Flow::Own);
+    }
+    let shown = controller.cut.shown();
+    assert!(controller.rate() < shown && shown < RATE / 2.0, "{} of {shown}", controller.rate());
+    let mut pace_after_3_s = |demand: f64| {
+        for _ in 0..15 {
+            controller.on_traffic(None, demand.min(controller.rate()), Flow::Relayed);
+            controller.age_cut(true);
+        }
+        controller.rate()
+    };
+    assert_eq!([pace_after_3_s(0.0), pace_after_3_s(0.0)], [shown; 2]);
+    assert!((2.0 * RATE..4.0 * RATE).contains(&pace_after_3_s(RATE)));
+}
+
+#[test]
 fn after_a_burst_a_startup_doubles_only_if_traffic_exceeds_it_or_the_network_is_local() {
     let gain = |burst: f64, carried: f64, is_local| {
         let mut controller = controller(Direction::Up, Startup { best: RATE });
