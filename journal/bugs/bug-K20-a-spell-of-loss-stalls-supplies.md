@@ -10,6 +10,8 @@ The search that [stands in for trains](bug-N-port5-a-brief-loss-starves-follower
 **Fix.** An overload's loss ends once the link is offered less. So heavy loss that lasts 1.5 s with no queue is a *spell* (`capacity/spell.rs`). If the uplink's estimate fell in it, a startup begins as soon as it ends. Doing so for a downlink too slowed a fetch beside TCP from 8.8 to 12.1 s.
 And a node that is always capped now searches whenever traffic of any kind fills an unchecked estimate. That covers shorter spells.
 
+**Since then,** [regrowth](../capacity-and-pace.md#regrowth) has replaced both rules.
+
 **Tests.** `so_it_does_at_once_from_a_spell_of_random_loss_…`, `relayed_pieces_that_fill_the_estimate_…` and the script. The supply comes in 0.1 to 4.4 s.
 
 **Cost.** The estimate still falls while the loss lasts. A policer that slows to a tenth passes for a spell once, and is then offered twice its rate for two readings.
