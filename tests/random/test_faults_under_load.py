@@ -12,6 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from regressions.operation.test_paths import backbone_cut, join_backbone
+from regressions.operation.test_sentries import confine, hide
 from rig import happens, in_parallel, require, until
 from rig.etcd import Etcd
 from rig.load import Chain, Load
@@ -91,12 +93,7 @@ def audit(node, block):
         node.note("audit", t=began, route_asked=route, **block._asdict())
 
 
-@pytest.mark.nightly
-@pytest.mark.under_load
-@pytest.mark.seconds(240)
-@pytest.mark.parametrize("seed", range(FIRST_SEED, LAST_SEED + 1))
-def test_faults_under_load(network, seed):
-    net, load, nemesis = set_up(network, seed)
+def strike_and_audit(net, load, nemesis, seed):
     draw, retained = random.Random(seed), net.roster["retained_slots"]
     for _ in range(ROUNDS):
         nemesis.strike(FAULTS_S)
@@ -114,3 +111,54 @@ def test_faults_under_load(network, seed):
     load.stop()
     print(f"faults: {dict(nemesis.counts)}")
     require(len(set(load.confirmed)) >= 20, "the load has confirmed next to nothing")
+
+
+@pytest.mark.nightly
+@pytest.mark.under_load
+@pytest.mark.seconds(240)
+@pytest.mark.parametrize("seed", range(FIRST_SEED, LAST_SEED + 1))
+def test_faults_under_load(network, seed):
+    strike_and_audit(*set_up(network, seed), seed)
+
+
+@pytest.mark.nightly
+@pytest.mark.under_load
+@pytest.mark.seconds(240)
+@pytest.mark.parametrize("seed", range(FIRST_SEED, LAST_SEED + 1))
+def test_faults_of_paths_under_load(network, seed):
+    """One key is behind two sentries, with its spare and clones. The others have two links."""
+    sentries, on_backbone = [], []
+
+    def with_paths(*flags, **options):
+        net = network(*flags, **options)
+        hidden, add_like = net[seed // 2 % 2], net._add_like
+        sentries.extend(hide(net, hidden))
+
+        def connect(node):
+            if node.key == hidden.key:
+                confine(node, sentries)
+            else:
+                join_backbone([node])
+                on_backbone.append(node)
+            return node
+
+        for node in (it for it in net if it is not hidden):
+            connect(node)
+        net._add_like = lambda *arguments: connect(add_like(*arguments))
+        return net
+
+    def cut_backbone(node, seconds, _):
+        with backbone_cut([node] * (node in on_backbone)):
+            time.sleep(seconds)
+
+    def kill_sentries(_, seconds, draw):
+        dead = draw.sample(sentries, draw.choice((1, 1, 2)))
+        [it.kill() for it in dead]
+        time.sleep(seconds)
+        [it.start() for it in dead]
+
+    net, load, nemesis = set_up(with_paths, seed)
+    nemesis.of_a_node += [cut_backbone] * 5
+    nemesis.of_all += [kill_sentries] * 5
+    strike_and_audit(net, load, nemesis, seed)
+    assert all(it.process.poll() is None for it in sentries)
