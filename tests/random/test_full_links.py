@@ -185,7 +185,7 @@ def test_full_links_under_faults(network, seed, trigger):
 @pytest.mark.seconds(240)
 @pytest.mark.parametrize("seed", range(FIRST_SEED, LAST_SEED + 1))
 def test_ceilings_beside_liars(network, liar, seed, trigger):
-    """The liar runs only on loopback, so the nodes' ceilings stand for links. Liars have no turn."""
+    """The liar runs only on loopback, so ceilings stand for links. Liars have no turn."""
     schedule, per_slot = list(range(COUNT)), 1 + seed % 3
     flags = ["--slot-ms", 1000, "--retained-slots", 1000, "--proposers-per-slot", per_slot]
     net = network(COUNT + 2, *flags, schedule=schedule)
