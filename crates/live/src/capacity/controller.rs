@@ -275,11 +275,14 @@ impl Controller {
         }
     }
 
-    /// This node's own block begins a startup that offers this rate, if the estimate is lower.
+    /// This node's own block begins a startup that offers this rate, if the estimate is lower. A startup that
+    /// offers more already is not slowed.
     pub fn open_at(&mut self, rate: f64) {
         self.sharing.on_proposing();
         if self.rate < rate.min(self.ceiling) {
-            self.rate = rate / STARTUP_GAIN;
+            let is_growing = matches!(self.state, State::Startup { .. })
+                && self.confidence == Confidence::AtLeast;
+            self.rate = (rate / STARTUP_GAIN).max(if is_growing { self.rate } else { 0.0 });
             (self.state, self.confidence) = (State::Startup { best: 0.0 }, Confidence::AtLeast);
         }
     }

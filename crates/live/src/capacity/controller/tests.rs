@@ -270,3 +270,13 @@ fn with_too_few_paths_for_a_reading_only_an_uplink_in_startup_rises_by_what_is_a
         assert_near(controller.rate(), rate);
     }
 }
+
+#[test]
+fn a_blocks_opening_does_not_slow_a_startup_that_offers_more() {
+    for (state, offered) in [(Startup { best: RATE }, STARTUP_GAIN * RATE), (STEADY, 1.2 * RATE)] {
+        let mut controller = controller(Direction::Up, state);
+        controller.confidence = Confidence::AtLeast;
+        controller.open_at(1.2 * RATE);
+        assert_near(controller.offer(), offered);
+    }
+}
