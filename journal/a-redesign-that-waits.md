@@ -29,6 +29,11 @@ Of the simulations that CI requires, nine failed at `c21ac7ee`. Two expected fai
 
 `links/no-fast-links` had failed on an earlier build, with 1.50 s against 1.45. It takes 1.26, and nothing was done for it.
 
+The mends drew the runs anew, and a second run found one more fault. In `faults/outages-spoil-all-the-bursts`, jitter had left the proposer in a startup at a sixth of its rate, and its block's opening then halved that.
+An opening no longer lowers a startup's estimate, and the slowest pair went from 2.23 to 1.61 s. The train that jitter passes for a full link still replaces the roster's rate.
+
+Two known issues, M38 and X5's small block, stopped showing on their seeds by chance: two other seeds of 45, and two of 30, still show them. Each has one of those, and its old seed is now required.
+
 ## What is not built
 
 The last resort of a live block is still a timer. Every live block still has a fetcher, and `limit.rs`, `room.rs` and `horizon.rs` remain. Each of those changes would have drawn all runs anew, with no time for another full one.
@@ -39,6 +44,8 @@ So these targets are still missed, on one run each:
 | eight proposers every 50 ms and a crash: the p99, and the slowest pair | 0.38; 1.44 | 0.30; 0.75 |
 | four uneven proposers, likewise | 1.47; 2.43 | 1.3; 2.1 |
 | after a brown-out, the slowest pair | 6.7 | 5.5 |
+
+The first has late pairs long before its crash. We think that loss is the cause: a whole block is uncoded, so one lost segment of thirty costs a far round trip. A parity segment was not tried.
 
 A giant among small blocks (1.92 s) and restarts on busy links (9.1 s to catch up) met theirs on the default seed, and have missed them on others.
 
