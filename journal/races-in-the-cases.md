@@ -43,13 +43,13 @@ A node with no shared guard keeps the reserve, since it has dialled a quorum bef
 | An outcome that the earlier release decides by a race | It leaves two spares if either host ends before it has heard of the other's stop | The case reads both roles from the old disks, and promotes only if both are spares |
 | Binary data read as text | etcd's enrolment has a slot. One of 10, 13 or over 127 broke the rig's parser | It reads JSON |
 | A fixed time for a state | 0.4 or 1.5 s for a stream's first slice; 25 s for 100 blocks | They wait for the slice, and the blocks |
-| A read just after a start | A feed whose log was lost is empty until the new log is synced | The case waits for the blocks |
 | A line's position | A feed begins with an outage if its node started over a retention after genesis | The case takes the block's line |
 | Starts that eat a schedule by the clock | Three cases of a change of sets | Nodes start together, or before the slot is chosen |
 
 We did not have the new release choose between two such spares. Peers keep a release that names the old spare's process, but a process can be a spare twice under one name, so a stale release could activate it beside its twin. That risk would save one `swell promote`.
 
-## Two causes that we found and did not mend
+## Found and not mended
 
+- **A feed whose log was lost can end empty just after a start.** We first took that for the case's fault, but the manual promises the blocks that had come. CI's case waits for them, and its variant `at_once` is open.
 - **Followers that stay leaves.** A follower relays only after a node has dialled it that it has not dialled itself in 300 s. Among 18 that start together, one can dial all the others first. So `test_trees` cannot ask that all 18 relay.
 - **O36.** The extra bytes are the kernel's: 290 to 430 spurious retransmissions of up to 60 kB, in a queue of seconds. The last release costs 1.16 to 1.19 times the blocks' bytes, and this one 1.21 to 1.27. The code that paces and closes answers is the same in both, and we do not know why timeouts are more frequent now. Sending fewer remote answers at once would shorten the queue.

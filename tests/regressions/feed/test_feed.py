@@ -219,7 +219,11 @@ def test_a_cursor_outlasts_a_directory_that_is_deleted_under_the_node(network):
     assert blocks_of(feed(node, after=cursor)) == blocks[1:]
 
 
-def test_a_node_that_drains_or_is_alone_still_gives_its_blocks(network):
+@pytest.mark.parametrize(
+    "seconds", [10, pytest.param(0, marks=[pytest.mark.open, pytest.mark.nightly], id="at_once")]
+)
+def test_a_node_that_drains_or_is_alone_still_gives_its_blocks(network, seconds):
+    """The first read after a start can end before a lost log is made again, which is a bug."""
     net = told_network(network)
     require(net[1].call("/v1/drain", b""))
     blocks = publish_in(net, [1, 2])
@@ -228,8 +232,7 @@ def test_a_node_that_drains_or_is_alone_still_gives_its_blocks(network):
     [node.stop() for node in net]
     [file.unlink() for file in net[2].disk.damage().glob("*.feed")]
     net[2].start()
-    # The log is made again from custody, and each entry is given once it is synced.
-    assert happens(lambda: blocks_of(feed(net[2])) == blocks, 10)
+    assert happens(lambda: blocks_of(feed(net[2])) == blocks, seconds)
 
 
 def test_the_blocks_of_a_migrated_directory_are_in_the_feed(network, earlier, swell):
