@@ -55,7 +55,7 @@ With all three, four seeds took 1.65, 1.59, 2.20 and 1.12 s, against 1.71, 1.61,
 
 ## After the joining
 
-Six required tests failed once this estimator met the deadlines. Each figure is simulated, and is for that change alone.
+Four required simulations failed once this estimator met the deadlines. Each figure is simulated, and is for that change alone.
 
 | what was wrong | change | before | after |
 |---|---|--:|--:|
