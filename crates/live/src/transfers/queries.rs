@@ -21,8 +21,6 @@ const FEW_SEGMENTS: usize = 2;
 
 /// A block can afford a delay on each hop of one part in so many of its time on the slowest links, and of its age.
 const AFFORDABLE_PARTS: (u32, u32) = (64, 16);
-/// One that can just meet its deadline affords only one part in so many of the time that it has to spare.
-const SPARE_PARTS: u32 = 96;
 
 impl Transfers {
     /// The least delay on each hop that any moving transfer can afford. Only plain live blocks can afford any.
@@ -31,11 +29,7 @@ impl Transfers {
         let (pace, (of_time, of_age)) = (scheduler::pace(env), AFFORDABLE_PARTS);
         let delay = |it: &Transfer| match it.is_live() && it.label().is_block() && !it.has_recipe()
         {
-            true => {
-                let takes = scheduler::time_at(it, pace);
-                let spare = scheduler::DEADLINE.checked_sub(takes).unwrap_or(Duration::MAX);
-                (takes / of_time).min(it.age(now) / of_age).min(spare / SPARE_PARTS)
-            }
+            true => (scheduler::time_at(it, pace) / of_time).min(it.age(now) / of_age),
             false => Duration::ZERO,
         };
         moving.map(delay).min().unwrap_or_default()
