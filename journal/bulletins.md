@@ -55,3 +55,27 @@ Each is one simulation of a file in `scenarios/followers`, on its own seed. Time
 | a relay that moved with its upstreams was not found | only they had its record, and nobody looked them up | a stranded follower also asks validators where others are |
 
 The first fix for the leavers made such a follower unready. Two cases of the released behaviour then failed, since they need a joiner's or a leaver's follower to be ready.
+
+## The crowds again
+
+One run each of `scenarios/crowds`, on fresh seeds. All are within their files' limits, and the last two columns are the followers'.
+
+| scenario | validators' p99 | p99 | download |
+|---|--:|--:|--:|
+| `a-crowd-and-short-slots`, with a tail of 7 s and a limit of 4.8 on upload | 0.216 | 0.258 | 1.68 |
+| `a-crowd-at-three-doors` | 0.276 | 0.312 | 1.48 |
+| `a-crowd-loses-a-provider` | 0.278 | 0.726; the slowest 1.13 | |
+| `a-crowd-and-full-blocks` | 1.646 | 1.960 | 1.41 |
+
+The three doors' 100 followers were then all given the tactics of `followers/hostile.toml`, and `subscribe`, in a public network.
+
+| seed | validators alone: p50, p99 | beside them | mean upload, alone and beside them |
+|--:|---|---|---|
+| 1 | 0.158, 0.282 | 0.160, 0.266 | 1.7, 6.8 |
+| 2 | 0.166, 0.282 | 0.170, 0.284 | 1.6, 6.0 |
+| 3 | 0.184, 0.254 | 0.188, 0.264 | 1.7, 5.7 |
+
+The p99 moved by −5.7, +0.7 and +3.9%, and the median by up to 2.4%. Three seeds cannot show that it stays within 3%.
+
+**Not measured.** `a-thousand-followers-in-trouble` was stopped unfinished after 14 minutes of a core, so its limits are only targets, and bulletins have been run with 60 followers that lack places, and no more. Ten thousand would take hours of a core.
+M35 passed its one run on real processes, though nothing was changed for it. Simulated with a cut of 30 s, the backlog came in order, but only 13 of 56 blocks came before they expired. The follower downloaded 1.38 times each block, which leaves little of a half-loaded link.

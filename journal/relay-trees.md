@@ -64,6 +64,4 @@ That block is now left out. It had raised every mean of a run with a short tail,
 - Relays kept on disk, and asking followers first for old blocks.
 - In a network of a few dozen, a follower may have dialled all the others before a dial back reaches it. It then stays a leaf for five minutes or more.
 - A relay never changes its stripe. Advice at the start balances them, and a stripe with no relay is made up for by others.
-- The validators' p99 beside a crowd that is all hostile.
 - 10,000 followers, 200 real processes, CPU and memory at 10 MB/s, and the comparison with gossipsub. The 1,000 took the simulator six minutes on five busy cores.
-- Attackers that lie in offers, paths or referrals have unit tests and the fuzzer, but no adversary in the lab.
