@@ -1,6 +1,7 @@
 # A slower loopback, and a tick that the paths hide
 
 **The problem.** [Few and cheap turns](few-and-cheap-turns.md) left four nodes on loopback 8 or 9% slower than 9ef0a9f2, for no known reason, and no target for CPU met.
+**Most of that loss is won back, and `full-links` takes 0.81 of its CPU. Still no target is met.**
 
 Profiles are of release builds with frame pointers, on six cores of a virtual EPYC whose load average was 200 to 500. A wake-up took milliseconds there.
 So those runs show counts and shares of CPU, and say little of time. **No change below was timed by itself:** the shares are what the profile gave to the code that it removes.
@@ -49,7 +50,6 @@ No function of ours has 1%. The largest are `memmove`, and the kernel's clearing
 | the disk's news waits for the tick's end, except for reads | a wake-up for each save |
 | a pipe wakes the network thread, and not a Unix socket | part of 1.9% on loopback |
 | new coding memory is faulted in by one call | part of 3%, while a node's cache of blocks fills |
-| a block that can just meet its deadline lengthens the tick by only 1/96 of its time to spare | up to 4 ms on each hop of `brief-storm`, for more CPU there |
 
 The tick goes by the round trip, and not by the load alone, since 6 ms on each hop would double a block's time within one region. It does not grow under 5%, where sparse traffic has few wake-ups to merge.
 The driver had two meters of its CPU, and now has one.
@@ -58,6 +58,34 @@ The driver had two meters of its CPU, and now has one.
 
 [Among 150 played peers](one-node-among-150.md), a node whose CPU limited its claim sent half of its subscribers nothing until they asked. It reckoned its room for subscribers from that claim, though the limit is meant only for others.
 The room now goes by the link. A unit test shows that; the benchmark was not run again.
+
+## Results
+
+Release builds of 9ef0a9f2 and 7f5dd167 took three turns each on a quiet 32-core EPYC. [The manual](../docs/performance.md#cpu) has every run. The earlier ratios are of another machine, and other work lies between the two commits.
+
+| ratio to 9ef0a9f2 | 97ba9d5c | 7f5dd167 | target |
+|---|--:|--:|--:|
+| CPU in `full-links`; `tidewater`; `small-blocks` | 0.96; 0.95; 0.85 | 0.81; 1.02; 0.87 | 0.6; 0.65; 0.5 |
+| the busiest thread in `sixteen` | 0.67 | 0.64 | 0.5 |
+| Gbit/s with 16 MB; 1 MB; 100 kB | 0.92; 0.91; 0.91 | 0.99; 0.97; 1.00 | 1.3; 1.5; 2 |
+
+- **The tick gains only in `full-links`:** 58 wake-ups a block became 37, and the median rose by 9 ms. `tidewater` had 6 ms already, and `small-blocks` stays under 5% of a core.
+  In `sixteen` the busiest thread still takes 0.38 cores, as at 97ba9d5c, and the median is 20 ms later than at 9ef0a9f2.
+- **A publish is still slower,** from its upload to its signature: 2.5 ms against 2.3 at 100 kB, 6.0 against 5.4 at 1 MB, and 15.1 against 13.5 at 16 MB. We have not traced the rest.
+- **The estimates did not bound 1 MB,** as the last entry had guessed. Its chunks take 5.0 ms against 4.9. The finer reading does lift a stuck downlink: in one run, from 300 to 1,169 Mbps in six blocks.
+- **A wrong guess about `brief-storm`.** In 7f5dd167 a block near its deadline hardly lengthened the tick. That made 1,530 wake-ups a block against 960, and took a quarter more CPU, for a p99 of 2.02 to 2.04 s against 2.01. It was taken out again.
+
+**An overload.** Sixteen nodes shared six cores of that machine, of which one node had two, and all proposed 1 MB. Each run measured 6 or 8 s, after 2 s of the same load. Four such networks ran at once.
+
+| offered, MB/s | 16 | 18 | 20 | 23 | 25 | 28 | 31 | 33 | 36 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| p99, s | 0.53 | 1.38 | 1.43 | 1.00 | 1.20 | 1.26 | 1.35 | 1.91 | 80 of 224 blocks failed |
+| advice at the end, kB a block | 904 | 798 | 747 | 666 | 600 | 596 | 94 | 73 | 172 |
+
+Up to 28 MB/s the advice stays at 14 to 16 MB/s, which is right. Offered 48, 64 and 48 MB/s, a chain that heeded it got 6.1, 5.3 and 5.0, at p99s of 0.85, 1.91 and 1.86 s. **The target is 60% of the most, within 1 s.**
+The first slots' backlog may hold the advice down, or the claim may have reached its floor of 5 MB/s, since each block has a fixed cost. We have not told the two apart, nor seen whether a longer run recovers.
+
+In one overloaded run among eight, the status gave a `cpu_load` of 1.0 and a limit of 158 Mbps, and `explain` named the CPU for 28 of 30 blocks.
 
 ## Not done
 
