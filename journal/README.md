@@ -72,6 +72,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [A follower with no chain](tips.md), and one that keeps more slots.
 - [One feed of blocks](the-feed.md): when a block enters it, and what a cursor is.
 - [Explaining a block](explaining-a-block.md) on a live node, and [clients that take too much](clients-that-take-too-much.md).
+- [A toy chain from the manual alone](a-toy-chain-from-the-manual.md), and what the manual left out.
 - [Getting ready to release](releasing.md), and [upgrading one node at a time](upgrades.md), which wire version 3 gave up.
 
 ## Speed
