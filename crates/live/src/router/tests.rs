@@ -407,7 +407,8 @@ fn do_odd_things(seed: u64) {
 
 #[test]
 fn no_order_of_the_drivers_inputs_breaks_a_node_or_gets_an_honest_one_banned() {
-    (0..2).for_each(do_odd_things);
+    // In seed 29, a seeder that begins to wait wakes feeds.
+    [0, 1, 29].into_iter().for_each(do_odd_things);
 }
 
 #[test]

@@ -244,9 +244,16 @@ impl Transfers {
         self.scheduler.update(&mut self.memory, order);
         self.scheduler.agenda.wake(cx.now);
         self.unpark(order, &is_open);
-        let Some(next) = self.first_due(cx, order, (&is_open, &has_room), env) else {
+        let next = loop {
+            if let Some(next) = self.first_due(cx, order, (&is_open, &has_room), env) {
+                break next;
+            }
+            // A look that finds no piece can still wake feeds, as when a seeder begins to wait.
+            let first = self.scheduler.agenda.ready().next();
             self.scheduler.update(&mut self.memory, order);
-            return None;
+            if self.scheduler.agenda.ready().next() == first {
+                return None;
+            }
         };
         if next.purpose == Purpose::Proof
             && next.piece.hop != Hop::Relay
