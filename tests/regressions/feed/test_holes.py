@@ -112,3 +112,29 @@ def test_an_archive_keeps_its_blocks_if_one_upstream_shares_its_wrong_clock(netw
     upstream.clock.skew(0)
     archive.clock.skew(0)
     assert archive.wait_ready().get(root, slot=slot) == data
+
+
+@pytest.mark.open
+@pytest.mark.nightly
+@pytest.mark.wrong_answer
+@pytest.mark.seconds(40)
+def test_a_followers_feed_accounts_for_slots_whose_proposers_it_was_not_told(network, trigger):
+    net = network(4, "--told-slots", "--told-proposers", "--slot-ms", 200)
+    follower = net.add_follower(net[1:4])
+    net.start(nodes=net.nodes)
+
+    def publish_as_named(slots):
+        for slot in slots:
+            net.advance(slot, proposer=net[0])
+            net[0].wait_ready().publish(slot, block(3000))
+
+    publish_as_named([1])
+    until(lambda: blocks_of(feed(follower)), 10, "the follower lacks the first block")
+    follower.kill()
+    publish_as_named(range(2, 8))
+    if trigger:
+        net[1].stop()
+    lines = follow(follower.start())
+    publish_as_named([8, 9])
+    until(lambda: accounts_for(lines(), 9), 30, "the follower lacks the last block")
+    assert happens(lambda: accounts_for(lines(), 3), 15)
