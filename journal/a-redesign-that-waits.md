@@ -34,6 +34,9 @@ An opening no longer lowers a startup's estimate, and the slowest pair went from
 
 Two known issues, M38 and X5's small block, stopped showing on their seeds by chance: two other seeds of 45, and two of 30, still show them. Each has one of those, and its old seed is now required.
 
+The long search over the driver's inputs, which is no simulation and so had not been run, failed on five of its first 250 seeds: a node had nothing to send, and yet asked to be woken at once.
+A seeder that began to wait had woken feeds, which were listed only after the scheduler had given up. It now looks again if that listing changes who is first. Thirteen marginal scenarios kept their histories, bit for bit.
+
 ## What is not built
 
 The last resort of a live block is still a timer. Every live block still has a fetcher, and `limit.rs`, `room.rs` and `horizon.rs` remain. Each of those changes would have drawn all runs anew, with no time for another full one.
