@@ -83,7 +83,7 @@ Release builds of 9ef0a9f2 and 7f5dd167 took three turns each on a quiet 32-core
 | advice at the end, kB a block | 904 | 798 | 747 | 666 | 600 | 596 | 94 | 73 | 172 |
 
 Up to 28 MB/s the advice stays at 14 to 16 MB/s, which is right. Offered 48, 64 and 48 MB/s, a chain that heeded it got 6.1, 5.3 and 5.0, at p99s of 0.85, 1.91 and 1.86 s. **The target is 60% of the most, within 1 s.**
-The first slots' backlog may hold the advice down, or the claim may have reached its floor of 5 MB/s, since each block has a fixed cost. We have not told the two apart, nor seen whether a longer run recovers.
+The first slots' backlog may hold the advice down, or the claim may have reached its floor of 5 MB/s, since each block has a fixed cost. [A later trace](advice-on-full-cores.md) found that fixed costs hold it down, and that it does not recover.
 
 In one overloaded run among eight, the status gave a `cpu_load` of 1.0 and a limit of 158 Mbps, and `explain` named the CPU for 28 of 30 blocks.
 
