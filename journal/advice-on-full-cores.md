@@ -25,7 +25,7 @@ The client read one node's advice a slot ahead. *Early* is from 2 to 8 s after t
 2. **The p99: three slots pass before the advice falls.** They hold 48 MB, which is over 2 s of work. The next three are still at about the cores' rate, and the backlog is first reported after 1.5 to 2.5 s. By then it is shrinking.
 3. **The claim follows the traffic down.** While the backlog drains the load stays near 1, so each cut of the advice lowers the claim, which cuts the advice again.
 
-**The link's estimates are not the cause here.** In the ten runs that recorded them, the advising node's stayed above the CPU's limit in every sample with such a limit. A downlink did fall for some seconds, from 1,495 to 75 Mbps at worst, after a backlog.
+**The link's estimates are not the cause here.** In the ten runs that recorded them, the advising node's stayed above the CPU's limit in every sample from the fifth slot on. A downlink did fall for some seconds, from 1,495 to 75 Mbps at worst, after a backlog.
 That may be the start of [what starved nodes do](the-redesigns-under-faults.md#what-is-open), which we did not trace.
 
 ## What was tried
@@ -68,7 +68,7 @@ It ran beside the unchanged build:
 | | patch | 5.9 | 4.9 | **2.34** | 2.37 |
 
 **It misses the target too, and is not merged.** Its first claim is a third higher, which deepens the first backlog. In slots of 250 ms it remembers a rate that only long blocks reach, and the backlog never drains. Each of those is one run.
-Its constants were chosen on the first load alone. It was not run on emulated links, under faults or in the simulator.
+Its constants were chosen on the first load alone. Its unit tests and the one simulation with `node.cpu` pass. It was not run on emulated links or under faults.
 
 **What might meet the target.** The CPU's cost has a part for each block, so one rate in bytes cannot describe it. And no feedback can act on the first slots, so the advice would have to rise gradually after idle time, as in TCP's slow start. That would cost every healthy chain its first large blocks.
 
