@@ -26,6 +26,31 @@ Custody's deletions are not synced, so a restart can bring a block back whose en
 
 A node that is away for longer than the retention has a valid cursor and a hole. Refusing the cursor would make a follower that keeps a year useless after an hour's stop. The feed reports an *outage* instead.
 
+## No slot in silence
+
+**Problem.** The feed heard only of headers that had raised an event or been saved. [A trial](a-toy-chain-from-the-manual.md#a-feed-that-skips-blocks) showed one other kind, and reading the code gave the rest.
+
+| the feed never heard of | shown by |
+|---|---|
+| an unnamed header at a follower, while an upstream is down | a case on real processes |
+| an unnamed header that too few validators list, at a validator | a case |
+| the unnamed headers of an earlier set, which a joiner keeps without their blocks | a case |
+| a header that is on disk without its whole block at a start, or whose hint found the queue full | reading |
+| a listed header for which the ledger has no room, or the node no validator set | reading |
+
+**Decision.** Every header that the node has not refused ends as a block, a gap or an outage. Custody reports once a second what it lacks, from its table of candidates, through which all headers pass that raise no event. It reads the whole ledger only after a start or lost hints. The slots that it calls unjudged are those whose lists say "ask again", by the same function.
+
+| for an unjudged header, judged by reasoning | why not |
+|---|---|
+| give the block, which a follower has | any validator can sign for a slot that is not its own |
+| wait until it is judged | one such signature would stop the feed for a retention |
+| a gap with its root | it passes on a header that may be false, and a liar gets an entry for each |
+| **an outage of its slot, after the usual 2 s** | built. One entry covers all such slots between two blocks |
+
+The price: where the chain names proposers, a validator that signs for skipped rounds can delay the feed's blocks by 2 s, and cause outages. Gets and events do not wait.
+
+**A read that does not follow** took the blocks of a start's first scan for later arrivals, and also gave up after 10.5 s of catching up, or when the log could not be synced. Each time it said `end`. It now ends only when every block that the disk had is given, and otherwise waits or fails. With slow syncs of the log, the first read after a start lacked its blocks in the one run before, and has them since.
+
 ## Reading a backlog
 
 The first reader made an ordinary get for each block, 16 at once. That gave 97 to 101 blocks a second for both 2 kB and 1 MB, whatever the client. The live path plans one fetch each 10 ms, even from its own disk.

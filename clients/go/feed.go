@@ -36,7 +36,7 @@ type FeedItem struct {
 	Reason string `json:"reason"`
 	// OldestSlot is for the type "start". The feed says nothing of earlier slots.
 	OldestSlot uint64 `json:"oldest_slot"`
-	// FirstSlot and LastSlot are for the type "outage". Those slots expired while the node was away.
+	// FirstSlot and LastSlot are for the type "outage". The node cannot say whether those slots had blocks.
 	FirstSlot uint64 `json:"first_slot"`
 	LastSlot  uint64 `json:"last_slot"`
 }

@@ -203,6 +203,7 @@ def test_only_synced_entries_are_given_and_no_block_waits_for_them(network):
     later = publish_in(net, [2, 3])
     assert node.get(net[0].slot_blocks(3)["blocks"][0]["root"]) == later[1][1]
     assert not happens(lambda: blocks_of(feed(node)) != blocks, 2)
+    assert happens(lambda: feed(node)[-1]["type"] == "error", 10)
     node.disk.mend()
     assert happens(lambda: blocks_of(feed(node)) == blocks + later, 10)
 
@@ -219,20 +220,23 @@ def test_a_cursor_outlasts_a_directory_that_is_deleted_under_the_node(network):
     assert blocks_of(feed(node, after=cursor)) == blocks[1:]
 
 
-@pytest.mark.parametrize(
-    "seconds", [10, pytest.param(0, marks=[pytest.mark.open, pytest.mark.nightly], id="at_once")]
-)
-def test_a_node_that_drains_or_is_alone_still_gives_its_blocks(network, seconds):
-    """The first read after a start can end before a lost log is made again, which is a bug."""
+@pytest.mark.wrong_answer
+@pytest.mark.seconds(15)
+@pytest.mark.parametrize("log", ["lost", "emptied_and_slow"])
+def test_a_node_that_drains_or_is_alone_still_gives_its_blocks(network, log):
+    """The first read after a start has them, even if the log must be made again."""
     net = told_network(network)
     require(net[1].call("/v1/drain", b""))
     blocks = publish_in(net, [1, 2])
     assert happens(lambda: blocks_of(feed(net[1])) == blocks, 10)
     until(lambda: net[2].custody(feed(net[1])[-2]["root"]), 10, "the node lacks the block")
     [node.stop() for node in net]
-    [file.unlink() for file in net[2].disk.damage().glob("*.feed")]
+    for file in net[2].disk.damage().glob("*.feed"):
+        file.unlink() if log == "lost" else file.write_bytes(b"")
+    if log != "lost":
+        net[2].disk.fail(Fault.SLOW_SYNCS, file=".feed")
     net[2].start()
-    assert happens(lambda: blocks_of(feed(net[2])) == blocks, seconds)
+    assert blocks_of(feed(net[2])) == blocks
 
 
 def test_the_blocks_of_a_migrated_directory_are_in_the_feed(network, earlier, swell):

@@ -7,12 +7,19 @@ from rig import background, block, happens, until
 from rig.feeds import FeedReader
 
 SHORT = ("--slot-ms", 50, "--schedule", 0, "--retained-slots", 100)
+NAMED = ("--told-slots", "--told-proposers", "--slot-ms", 200)
 
 
 def publish(net):
     slot, data = net.next_turn(net[0]), block(3000)
     net[0].publish(slot, data)
     return slot, data
+
+
+def publish_as_named(net, slots):
+    for slot in slots:
+        net.advance(slot, proposer=net[0])
+        net[0].wait_ready().publish(slot, block(3000))
 
 
 def wait_until_deleted(net, slot):
@@ -114,27 +121,51 @@ def test_an_archive_keeps_its_blocks_if_one_upstream_shares_its_wrong_clock(netw
     assert archive.wait_ready().get(root, slot=slot) == data
 
 
-@pytest.mark.open
-@pytest.mark.nightly
 @pytest.mark.wrong_answer
-@pytest.mark.seconds(40)
+@pytest.mark.seconds(15)
 def test_a_followers_feed_accounts_for_slots_whose_proposers_it_was_not_told(network, trigger):
-    net = network(4, "--told-slots", "--told-proposers", "--slot-ms", 200)
+    net = network(4, *NAMED)
     follower = net.add_follower(net[1:4])
     net.start(nodes=net.nodes)
-
-    def publish_as_named(slots):
-        for slot in slots:
-            net.advance(slot, proposer=net[0])
-            net[0].wait_ready().publish(slot, block(3000))
-
-    publish_as_named([1])
+    publish_as_named(net, [1])
     until(lambda: blocks_of(feed(follower)), 10, "the follower lacks the first block")
     follower.kill()
-    publish_as_named(range(2, 8))
+    publish_as_named(net, range(2, 8))
     if trigger:
         net[1].stop()
     lines = follow(follower.start())
-    publish_as_named([8, 9])
+    publish_as_named(net, [8, 9])
     until(lambda: accounts_for(lines(), 9), 30, "the follower lacks the last block")
     assert happens(lambda: accounts_for(lines(), 3), 15)
+
+
+@pytest.mark.nightly
+@pytest.mark.wrong_answer
+@pytest.mark.seconds(20)
+def test_a_joiners_feed_accounts_for_the_slots_of_the_earlier_set(network, trigger):
+    net = network(4, *NAMED).start()
+    publish_as_named(net, [1, 2])
+    joiner = net.add_validator()
+    net.roster.add(epoch := net.epoch(20, [*net[:4], joiner], told_proposers=True))
+    net.give(epoch, net[:4])
+    joiner.start()
+    net.advance(29)
+    lines = follow((joiner if trigger else net[1]).wait_ready())
+    publish_as_named(net, [30])
+    until(lambda: accounts_for(lines(), 30), 30, "the node lacks the last block")
+    assert happens(lambda: accounts_for(lines(), 1) and accounts_for(lines(), 2), 15)
+
+
+@pytest.mark.nightly
+@pytest.mark.wrong_answer
+@pytest.mark.seconds(30)
+def test_a_validators_feed_accounts_for_an_unnamed_slot_that_few_peers_list(network, trigger):
+    net = network(4, *NAMED).start()
+    net.advance(1, proposer=net[0])
+    lines = follow(net.wait_ready()[3])
+    net.advance(2, net[:1] if trigger else net[:], proposer=net[0])
+    net[0].publish(2, block(3000), wait=None)
+    net.advance(3, proposer=net[0])
+    net[0].publish(3, block(3000))
+    until(lambda: accounts_for(lines(), 3), 30, "the node lacks the last block")
+    assert happens(lambda: accounts_for(lines(), 2), 20)

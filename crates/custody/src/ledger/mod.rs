@@ -42,6 +42,8 @@ pub struct Ledger {
     entries: BTreeMap<Root, Box<Entry>>,
     /// Every claim by its slot. Those with no slot come first.
     by_slot: BTreeSet<(Option<Slot>, ClaimKey, Root)>,
+    /// Those of them whose signed header is not accepted.
+    unaccepted: BTreeSet<(Option<Slot>, ClaimKey, Root)>,
     /// The claims of expired slots, by the time at which each is next looked at.
     by_time: BTreeSet<(Time, ClaimKey, Root)>,
     lists: Lists,
@@ -78,6 +80,7 @@ impl Ledger {
             tombstones,
             entries,
             by_slot,
+            unaccepted: BTreeSet::new(),
             by_time,
             lists,
             extra_slots: BTreeSet::new(),
@@ -129,6 +132,13 @@ impl Ledger {
         slots: Range<Slot>,
     ) -> impl DoubleEndedIterator<Item = (&Entry, &Lease)> {
         self.between(Some(slots.start)..Some(slots.end))
+    }
+
+    /// The headers in these slots under which a block is kept, and that are not accepted.
+    pub fn unaccepted(&self, slots: Range<Slot>) -> impl Iterator<Item = &Header> {
+        let [start, end] = [slots.start, slots.end.max(slots.start)].map(|it| first_in(Some(it)));
+        let keys = self.unaccepted.range(start..end);
+        keys.filter_map(|(_, key, root)| self.entries[root].leases[key].claim.signed())
     }
 
     /// The accepted headers that one key has signed for one slot.
@@ -211,6 +221,9 @@ impl Ledger {
         entry.unsaved.extend((lease.on_disk != OnDisk::Synced).then_some(key));
         entry.leases.insert(key, Box::new(lease));
         self.by_slot.insert((claim.slot(), key, root));
+        if claim.signed().is_some() && claim.header().is_none() {
+            self.unaccepted.insert((claim.slot(), key, root));
+        }
         let edge = self.retention.oldest().max(self.retention.oldest_owed());
         let has_expired = is_far || claim.slot().is_some_and(|slot| slot < edge);
         // The retention under which a prolonged claim is listed changes when its time ends.
@@ -226,10 +239,10 @@ impl Ledger {
             // An emptied set would keep its node.
             entry.unsaved = BTreeSet::new();
         }
-        entry
-            .leases
-            .remove(&key)
-            .inspect(|it| _ = self.by_slot.remove(&(it.claim.slot(), key, root)))
+        entry.leases.remove(&key).inspect(|it| {
+            self.by_slot.remove(&(it.claim.slot(), key, root));
+            self.unaccepted.remove(&(it.claim.slot(), key, root));
+        })
     }
 
     /// Sets the time at which a claim is next looked at.
@@ -471,6 +484,7 @@ impl Ledger {
 
     pub fn check_invariants(&self) {
         self.check_lists();
+        assert!(self.unaccepted.is_subset(&self.by_slot));
         assert_eq!(self.by_slot.len(), self.entries().map(|it| it.leases.len()).sum::<usize>());
         for (&root, entry) in &self.entries {
             assert!(!entry.leases.is_empty(), "an entry has no claim");

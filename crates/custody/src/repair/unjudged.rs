@@ -7,6 +7,8 @@
 //!
 //! A follower never refuses by lists, since its one honest upstream may be the one that has the header.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use swell_codec::Root;
@@ -49,17 +51,31 @@ impl Unjudged<'_> {
             || self.has_any(candidates.filter_map(|it| Some((self.awaits(it)?, it.seen_at))))
     }
 
-    /// True if a slot has one. Once the chain has named a proposer there, the slot's list says so, and waits only for
-    /// lists. Otherwise any validator could withhold the list of each slot that has room for a further proposer.
-    pub fn has_slot(&self, slot: Slot) -> bool {
-        let is_named = !self.cx.members.proposers(slot).is_empty();
-        let candidates = self.candidates.iter().filter(|it| it.header.slot == slot);
-        let awaits =
-            |it| self.awaits(it).map(|awaits| if is_named { Awaits::Lists } else { awaits });
-        let leases = self.ledger.in_slots(slot..slot.saturating_add(1));
-        let mut kept = leases.filter_map(|(_, lease)| lease.claim.signed());
-        (!is_named && kept.any(|header| self.is_unnamed_copy(header)))
-            || self.has_any(candidates.filter_map(|it| Some((awaits(it)?, it.seen_at))))
+    /// Those of these slots that have one. Once the chain has named a proposer, the slot's list says so, and waits only
+    /// for lists. Otherwise any validator could withhold the list of each slot that has room for a further proposer.
+    pub fn slots(&self, among: Range<Slot>) -> BTreeSet<Slot> {
+        let is_named = |slot| !self.cx.members.proposers(slot).is_empty();
+        let copies = self.ledger.unaccepted(among.clone());
+        let copies = copies.filter(|it| !is_named(it.slot) && self.is_unnamed_copy(it));
+        let mut slots = BTreeSet::from_iter(copies.map(|it| it.slot));
+        // Only a slot's first header that awaits lists counts, or a liar could show a new one in each list.
+        let mut first_seen = BTreeMap::new();
+        for candidate in self.candidates.iter().filter(|it| among.contains(&it.header.slot)) {
+            let (slot, seen_at) = (candidate.header.slot, candidate.seen_at);
+            match self.awaits(candidate) {
+                Some(Awaits::Chain) if !is_named(slot) => _ = slots.insert(slot),
+                Some(_) => {
+                    let first = first_seen.entry(slot).or_insert(seen_at);
+                    *first = seen_at.min(*first);
+                }
+                None => {}
+            }
+        }
+        let mut by_time = Vec::from_iter(first_seen.into_iter().map(|(slot, at)| (at, slot)));
+        by_time.sort_unstable();
+        let refused = by_time.partition_point(|it| self.has_lists_since(it.0));
+        slots.extend(by_time[refused..].iter().map(|it| it.1));
+        slots
     }
 
     /// When the latest came of those that pass a test, unless lists have settled them all.

@@ -127,7 +127,7 @@ impl Builder {
             engine.handle(now.time, input);
         }
         let driver = Driver {
-            feeder: crate::feed::Feeder::start(disk.store().clone())?,
+            feeder: crate::feed::Feeder::start(disk.store().clone(), engine.swarm())?,
             engine,
             transport,
             addresses,

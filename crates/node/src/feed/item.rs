@@ -13,7 +13,7 @@ pub enum FeedItem {
     Block(FeedBlock),
     /// A header whose block cannot be given.
     Gap(FeedGap),
-    /// Slots of which this node may have missed blocks for good.
+    /// Slots of which this node may have missed blocks.
     Outage(FeedOutage),
 }
 
@@ -90,7 +90,8 @@ pub enum GapReason {
     Lost,
 }
 
-/// Slots that expired while this node was stopped or cut off. It cannot say whether they had blocks.
+/// Slots of which this node cannot say whether they had blocks. They expired while it was stopped or cut off, or it
+/// cannot judge their headers. In that case their blocks may still come.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "http", derive(utoipa::ToSchema))]
 pub struct FeedOutage {

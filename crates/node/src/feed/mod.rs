@@ -9,6 +9,9 @@
 //! - a block enters the log only when custody has synced it, so a crash cannot leave an entry with no block;
 //! - each start enters all that custody has and the log lacks, so a crash cannot leave a block with no entry;
 //! - a reader gets only synced entries, so a crash cannot take back a cursor.
+//!
+//! No slot is passed in silence, because each header that the node has not refused reaches the order: by its event, or
+//! by the report of what the node [lacks](Lacking). It then leaves the order only as a block, a gap or an outage.
 
 mod item;
 mod order;
@@ -24,7 +27,7 @@ use std::time::{Duration, Instant};
 
 use rayon::ThreadPool;
 use swell_codec::Root;
-use swell_protocol::custody::DiskNews;
+use swell_protocol::custody::{DiskNews, Lacking};
 use swell_protocol::{Header, Save, Slot, Swarm, Time};
 use swell_store::{FeedLog, Store};
 use tokio::sync::watch;
@@ -41,6 +44,9 @@ const MAX_HINTS: usize = 2048;
 /// A node that catches up may get thousands of headers at once, and looks this often whether it is done.
 const CATCH_UP_POLL: Duration = Duration::from_millis(50);
 
+/// How often the network thread reports what the node lacks.
+const LACKING_POLL: Duration = Duration::from_secs(1);
+
 /// Something for the feed's thread to look at.
 enum Hint {
     /// The node has accepted this header.
@@ -49,7 +55,7 @@ enum Hint {
     Claim(Header),
     /// Chunks of this root have been synced.
     Chunks(Root),
-    Chain(Chain),
+    Chain(Chain, Option<Lacking>),
     /// A reader has come.
     Reader,
 }
@@ -77,19 +83,37 @@ struct Shown {
     chain: Chain,
     /// When the oldest header came whose block is neither in the log nor reported as a gap.
     unsettled_since: Option<Instant>,
+    /// When the oldest block came that is on disk, and is held back from the log.
+    held_since: Option<Instant>,
     /// All hints from before this time have had their effect.
     as_of: Option<Instant>,
+}
+
+/// Which scans must make up for hints that the order has not had.
+struct Scans {
+    /// The feed's thread must look through the disk's blocks.
+    of_disk: AtomicBool,
+    /// The network thread must look through the ledger's headers.
+    of_ledger: AtomicBool,
+}
+
+impl Scans {
+    fn request(&self) {
+        self.of_disk.store(true, Ordering::Relaxed);
+        self.of_ledger.store(true, Ordering::Relaxed);
+    }
 }
 
 /// The network thread's end. The feed stops when it is dropped.
 pub struct Feeder {
     hints: Arc<SyncSender<Hint>>,
-    /// True if the hints do not tell all that custody has.
-    must_scan: Arc<AtomicBool>,
+    scans: Arc<Scans>,
     /// The hints to give when each save under way has been synced.
     saves: HashMap<u64, Vec<Hint>>,
     chain: Chain,
     ticked_at: Time,
+    /// When the next report of what the node lacks is due.
+    report_at: Time,
     feed: Feed,
 }
 
@@ -105,20 +129,24 @@ pub struct Feed {
 }
 
 impl Feeder {
-    pub fn start(store: Arc<Store>) -> io::Result<Self> {
+    pub fn start(store: Arc<Store>, swarm: &Swarm) -> io::Result<Self> {
         let (hints, inbox) = mpsc::sync_channel(MAX_HINTS);
-        let (hints, must_scan) = (Arc::new(hints), Arc::new(AtomicBool::new(true)));
-        let ((show, shown), readers) = (watch::channel(Shown::default()), Arc::new(()));
+        let scans = Arc::new(Scans { of_disk: true.into(), of_ledger: true.into() });
+        let (hints, chain) = (Arc::new(hints), Chain::of(swarm, true));
+        let (show, shown) = watch::channel(Shown { chain, ..Shown::default() });
+        let readers = Arc::new(());
         let feed = Feed {
             shown,
             hints: Arc::downgrade(&hints),
             readers: Arc::downgrade(&readers),
             coding: Arc::default(),
         };
-        let writer = Writer::new(store, show, readers, must_scan.clone());
+        let writer = Writer::new(store, show, readers, scans.clone());
+        let (saves, ticked_at, report_at) = (HashMap::new(), Time::ZERO, Time::ZERO);
+        let mut feeder = Self { hints, scans, saves, chain, ticked_at, report_at, feed };
+        feeder.tick(swarm);
         std::thread::Builder::new().name("swell-feed".into()).spawn(move || writer.run(&inbox))?;
-        let chain = Chain { is_catching_up: true, ..Chain::default() };
-        Ok(Self { hints, must_scan, saves: HashMap::new(), chain, ticked_at: Time::ZERO, feed })
+        Ok(feeder)
     }
 
     pub fn feed(&self) -> Feed {
@@ -128,8 +156,14 @@ impl Feeder {
     /// Must be called about once a second.
     pub fn tick(&mut self, swarm: &Swarm) {
         let is_catching_up = swarm.doubt(swarm.now()).is_some() || swarm.is_refilling();
+        // The order holds nothing back once the node has caught up, so it must then know all that is lacking.
+        let has_caught_up = self.chain.is_catching_up && !is_catching_up;
+        let lacking = (has_caught_up || swarm.now() >= self.report_at).then(|| {
+            self.report_at = swarm.now() + LACKING_POLL;
+            swarm.lacking(self.scans.of_ledger.swap(false, Ordering::Relaxed))
+        });
         (self.chain, self.ticked_at) = (Chain::of(swarm, is_catching_up), swarm.now());
-        self.hint(Hint::Chain(self.chain));
+        self.hint(Hint::Chain(self.chain, lacking));
     }
 
     pub fn on_header(&mut self, swarm: &Swarm, header: Header) {
@@ -161,7 +195,7 @@ impl Feeder {
 
     fn hint(&self, hint: Hint) {
         if self.hints.try_send(hint).is_err() {
-            self.must_scan.store(true, Ordering::Relaxed);
+            self.scans.request();
         }
     }
 }

@@ -2,12 +2,16 @@
 //!
 //! A block is *awaited* from its header on, and *ready* once it is on disk. Ready blocks go in slot order. One waits
 //! a little for the awaited blocks of lower slots, which are then reported as gaps, and come late if they come.
+//! A slot with a header that the node cannot judge is awaited likewise, and is reported as an outage. That names no
+//! block, since the header may be out of turn.
 //! A node that catches up holds all back for as long as old blocks keep coming, since it fetches them in no order.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use swell_codec::Root;
+use swell_protocol::custody::Lacking;
 use swell_protocol::{BlockId, Slot};
 use swell_store::{FeedEntry, FeedLog};
 
@@ -29,10 +33,13 @@ enum Pace {
 
 pub struct Order {
     awaited: BTreeMap<BlockId, Instant>,
+    /// The slots that have a header which the node cannot judge, and that no outage covers yet.
+    unjudged: BTreeMap<Slot, Instant>,
     /// Each with its length.
     ready: BTreeMap<BlockId, (Instant, u64)>,
     given: BTreeSet<BlockId>,
     gaps: BTreeSet<BlockId>,
+    outages: Vec<RangeInclusive<Slot>>,
     floor: Slot,
     /// The highest slot of which a block has been given.
     highest: Slot,
@@ -48,9 +55,11 @@ impl Order {
     pub fn new(now: Instant, log: &FeedLog) -> Self {
         let mut order = Self {
             awaited: BTreeMap::new(),
+            unjudged: BTreeMap::new(),
             ready: BTreeMap::new(),
             given: BTreeSet::new(),
             gaps: BTreeSet::new(),
+            outages: Vec::new(),
             floor: log.floor(),
             highest: log.floor().saturating_sub(1),
             chain: Chain::default(),
@@ -79,7 +88,10 @@ impl Order {
             self.outage = Some(FeedEntry::Outage { first, last: chain.oldest - 1 });
         }
         let unsettled = self.awaited.keys().take(1).chain(self.ready.keys().take(1));
-        let first_open = unsettled.map(|block| block.slot).fold(chain.first_live, Slot::min);
+        let first_open = unsettled
+            .map(|block| block.slot)
+            .chain(self.unjudged.keys().take(1).copied())
+            .fold(chain.first_live, Slot::min);
         self.watched = Some(first_open.max(chain.oldest));
     }
 
@@ -87,8 +99,23 @@ impl Order {
         if !self.has_passed(block)
             && !self.gaps.contains(&block)
             && !self.ready.contains_key(&block)
+            && !self.awaited.contains_key(&block)
         {
-            self.awaited.entry(block).or_insert(now);
+            self.awaited.insert(block, now);
+            self.unjudged.remove(&block.slot);
+        }
+    }
+
+    /// Takes a report of what the node lacks from the slot `oldest` on. A slot that has expired unjudged stays so.
+    pub fn on_lacking(&mut self, now: Instant, oldest: Slot, lacking: Lacking) {
+        let Lacking { blocks, mut unjudged } = lacking;
+        blocks.into_iter().for_each(|block| self.on_header(now, block));
+        self.unjudged.retain(|slot, _| *slot < oldest || unjudged.contains(slot));
+        for outage in &self.outages {
+            unjudged.extract_if(outage.clone(), |_| true).for_each(drop);
+        }
+        for slot in unjudged {
+            self.unjudged.entry(slot).or_insert(now);
         }
     }
 
@@ -96,7 +123,9 @@ impl Order {
         if self.has_passed(block) || self.ready.contains_key(&block) {
             return;
         }
-        self.awaited.remove(&block);
+        if self.awaited.remove(&block).is_none() {
+            self.unjudged.remove(&block.slot);
+        }
         if let Pace::CatchingUp(at) = &mut self.pace
             && block.slot < self.chain.first_live
             && now < *at + PATIENCE
@@ -110,6 +139,7 @@ impl Order {
     pub fn on_floor(&mut self, floor: Slot) {
         let first = first_of(floor, [0; 32]);
         (self.given, self.gaps) = (self.given.split_off(&first), self.gaps.split_off(&first));
+        self.outages.retain(|it| *it.end() >= floor);
         self.floor = floor;
     }
 
@@ -129,13 +159,19 @@ impl Order {
 
     /// When the oldest block that has yet to be given or reported became known.
     pub fn unsettled_since(&self) -> Option<Instant> {
-        let ready = self.ready.range(..self.first_early()).map(|it| it.1.0);
-        self.awaited.range(..self.first_early()).map(|it| *it.1).chain(ready).min()
+        let awaited = self.awaited.range(..self.first_early()).map(|it| it.1);
+        awaited.chain(self.unjudged.values()).copied().chain(self.held_since()).min()
+    }
+
+    /// When the oldest block that is ready and has yet to be given became so.
+    pub fn held_since(&self) -> Option<Instant> {
+        self.ready.range(..self.first_early()).map(|it| it.1.0).min()
     }
 
     /// The next entry for the log, or else the time at which there may be one.
     pub fn next(&mut self, now: Instant) -> Result<FeedEntry, Option<Instant>> {
         if let Some(outage) = self.outage.take() {
+            self.note(outage);
             return Ok(outage);
         }
         if let Pace::CatchingUp(at) = self.pace
@@ -143,25 +179,46 @@ impl Order {
         {
             return Err(Some(at + PATIENCE));
         }
-        let ready = self.ready.range(..self.first_early());
-        let awaited = self.awaited.range(..self.first_early()).next();
-        let entry = match (awaited, ready.clone().next()) {
-            (_, Some((&block, &(_, bytes))))
-                if self.is_late(block) || awaited.is_none_or(|it| it.0.slot >= block.slot) =>
+        let ready = self.ready.range(..self.first_early()).next();
+        let entry = match (self.first_lacking(), ready) {
+            (lacking, Some((&block, &(_, bytes))))
+                if self.is_late(block) || lacking.is_none_or(|it| it.0 >= block.slot) =>
             {
                 FeedEntry::Block { block, bytes, is_late: self.is_late(block) }
             }
-            (Some((&block, &since)), _) => {
-                let due = ready.map(|it| it.1.0 + HOLD).fold(since + PATIENCE, Instant::min);
+            (Some((slot, since, block)), _) => {
+                let held = self.held_since().map(|it| it + HOLD);
+                let due = held.into_iter().fold(since + PATIENCE, Instant::min);
                 if now < due {
                     return Err(Some(due));
                 }
-                FeedEntry::Gap(block)
+                block.map_or_else(|| self.outage_from(slot), FeedEntry::Gap)
             }
             (None, _) => return Err(None),
         };
         self.note(entry);
         Ok(entry)
+    }
+
+    /// The lowest slot that is waited for, since when, and the awaited block unless the slot is unjudged.
+    fn first_lacking(&self) -> Option<(Slot, Instant, Option<BlockId>)> {
+        let awaited = self.awaited.range(..self.first_early()).take(1);
+        let awaited = awaited.map(|(&block, &since)| (block.slot, since, Some(block)));
+        let unjudged = self.unjudged.iter().take(1).map(|(&slot, &since)| (slot, since, None));
+        awaited.chain(unjudged).min_by_key(|it| it.0)
+    }
+
+    /// One outage for all unjudged slots up to the next known block, so that a liar's many headers make few entries.
+    fn outage_from(&self, first: Slot) -> FeedEntry {
+        let later = first_of(first.saturating_add(1), [0; 32])..;
+        let next = [
+            self.given.range(later.clone()).next(),
+            self.ready.range(later.clone()).next().map(|it| it.0),
+            self.awaited.range(later).next().map(|it| it.0),
+        ];
+        let end = next.into_iter().flatten().map(|it| it.slot).min().unwrap_or(Slot::MAX);
+        let last = self.unjudged.range(first..end).next_back().map_or(first, |it| *it.0);
+        FeedEntry::Outage { first, last }
     }
 
     fn note(&mut self, entry: FeedEntry) {
@@ -175,7 +232,11 @@ impl Order {
                 self.awaited.remove(&block);
                 self.gaps.insert(block);
             }
-            FeedEntry::Outage { .. } => {}
+            FeedEntry::Outage { first, last } if first > last => {}
+            FeedEntry::Outage { first, last } => {
+                self.unjudged.extract_if(first..=last, |_, _| true).for_each(drop);
+                self.outages.push(first..=last);
+            }
         }
     }
 

@@ -39,14 +39,23 @@ pub struct FeedRequest {
     pub follow: bool,
 }
 
+/// Where a reader ends.
+#[derive(Clone, Copy)]
+enum End {
+    Never,
+    /// After the blocks that were on disk at this time. Some of them are still held back from the log.
+    AfterBlocksOf(Instant),
+    /// At this count of entries.
+    At(u64),
+}
+
 /// The feed of blocks, from [`Node::blocks`]. The node never waits for its reader.
 pub struct FeedReader {
     node: Node,
     shown: watch::Receiver<Shown>,
     from_slot: Slot,
     oldest_slot: Slot,
-    /// The count of the entries at which to end.
-    end: u64,
+    end: End,
     /// The place before the next item.
     cursor: Cursor,
     /// The place after the last entry that has been looked at.
@@ -77,18 +86,22 @@ impl Node {
         if let (Some(log), Some(cursor)) = (&shown.borrow().log, request.after) {
             log.after(cursor).map(drop)?;
         }
+        // The round that has answered may be the first to have looked at the disk.
+        let began = shown.borrow().as_of.map_or(began, |it| it.max(began));
         if !request.follow {
             let is_settled = |it: &Shown| it.unsettled_since.is_none_or(|since| since > began);
             let hold = if shown.borrow().chain.is_catching_up { PATIENCE } else { HOLD };
             _ = timeout(hold + SETTLING, async { shown.wait_for(is_settled).await.is_ok() }).await;
         }
-        let (cursor, oldest_slot, synced) = shown.borrow().opening(request)?;
+        let (cursor, oldest_slot) = shown.borrow().opening(request)?;
+        let end = if request.follow { End::Never } else { End::AfterBlocksOf(began) };
+        let end = shown.borrow().settle(end);
         Ok(FeedReader {
             node: self.clone(),
             shown,
             from_slot: request.from_slot,
             oldest_slot,
-            end: if request.follow { u64::MAX } else { synced },
+            end,
             cursor,
             looked: cursor,
             ahead: FuturesOrdered::new(),
@@ -168,8 +181,17 @@ impl Node {
 }
 
 impl Shown {
-    /// Where a reader begins, the oldest slot, and the count of the synced entries.
-    fn opening(&self, request: FeedRequest) -> Result<(Cursor, Slot, u64), Error> {
+    /// Gives a reader's end its place, once the log has all that the reader is owed.
+    fn settle(&self, end: End) -> End {
+        let has_all = |time| self.as_of >= Some(time) && self.held_since.is_none_or(|it| it > time);
+        match (end, &self.log) {
+            (End::AfterBlocksOf(time), Some(log)) if has_all(time) => End::At(log.end().count()),
+            _ => end,
+        }
+    }
+
+    /// Where a reader begins, and the oldest slot.
+    fn opening(&self, request: FeedRequest) -> Result<(Cursor, Slot), Error> {
         let log = self.log.as_ref().zip(self.synced);
         let Some((log, synced)) = log.filter(|(log, synced)| log.start().count() <= *synced) else {
             let cause = self.fault.as_deref().unwrap_or("it is not synced yet");
@@ -183,7 +205,7 @@ impl Shown {
             .map_or(cursor, |it| it.1);
         let blocks = log.entries().filter(|entry| matches!(entry, FeedEntry::Block { .. }));
         let lowest = blocks.map(|entry| entry.slot()).fold(self.chain.oldest, Slot::min);
-        Ok((cursor, lowest.max(log.floor()), synced))
+        Ok((cursor, lowest.max(log.floor())))
     }
 }
 
@@ -200,7 +222,8 @@ impl FeedReader {
 
     /// The next item. There is none once a reader that does not follow has had all. Cancelling it loses nothing.
     ///
-    /// A reader that has fallen behind by the retention gets [`Error::Cursor`].
+    /// A reader that has fallen behind by the retention gets [`Error::Cursor`]. One that does not follow gets
+    /// [`Error::FeedUnavailable`] in place of its end, if the disk refuses to sync the entries that it is owed.
     pub async fn next(&mut self) -> Result<Option<FeedItem>, Error> {
         loop {
             // What is under way comes before the error.
@@ -210,8 +233,12 @@ impl FeedReader {
             })?;
             if self.ahead.is_empty() {
                 self.cursor = self.looked;
-                if self.looked.count() >= self.end {
-                    return Ok(None);
+                if let End::At(end) = self.end {
+                    if self.looked.count() >= end {
+                        return Ok(None);
+                    } else if let Some(fault) = self.shown.borrow().fault.as_deref() {
+                        return Err(Error::FeedUnavailable(io::Error::other(fault)));
+                    }
                 }
             }
             let (item, bytes) = tokio::select! {
@@ -236,7 +263,9 @@ impl FeedReader {
     /// Begins to get the next synced entries, and says whether there is room for more.
     fn look_ahead(&mut self) -> Result<bool, CursorError> {
         let shown = self.shown.borrow_and_update();
-        let end = self.end.min(shown.synced.unwrap_or(0));
+        self.end = shown.settle(self.end);
+        let synced = shown.synced.unwrap_or(0);
+        let end = if let End::At(end) = self.end { end.min(synced) } else { synced };
         let entries = shown.log.as_ref().ok_or(CursorError::Unknown)?.after(self.looked)?;
         for (entry, cursor) in entries.take_while(|it| it.1.count() <= end) {
             let bytes = if let FeedEntry::Block { bytes, .. } = entry { bytes } else { 0 };

@@ -5,7 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
@@ -14,7 +14,7 @@ use swell_store::{FeedEntry, FeedFiles, FeedLog, Store};
 use tokio::sync::watch;
 
 use super::order::Order;
-use super::{Chain, Hint, MAX_HINTS, Shown};
+use super::{Chain, Hint, MAX_HINTS, Scans, Shown};
 
 /// How often expired entries are dropped, an unread log is written, and a disk that has failed is tried again.
 const CHORE_GAP: Duration = Duration::from_secs(1);
@@ -27,7 +27,7 @@ pub struct Writer {
     files: FeedFiles,
     shown: watch::Sender<Shown>,
     readers: Arc<()>,
-    must_scan: Arc<AtomicBool>,
+    scans: Arc<Scans>,
     salt: u64,
 }
 
@@ -40,9 +40,9 @@ impl Writer {
         store: Arc<Store>,
         shown: watch::Sender<Shown>,
         readers: Arc<()>,
-        must_scan: Arc<AtomicBool>,
+        scans: Arc<Scans>,
     ) -> Self {
-        Self { files: store.feed_files(), store, shown, readers, must_scan, salt: random() }
+        Self { files: store.feed_files(), store, shown, readers, scans, salt: random() }
     }
 
     /// Runs until the network thread has dropped its end.
@@ -59,7 +59,7 @@ impl Writer {
             for hint in first.into_iter().chain(inbox.try_iter().take(MAX_HINTS)) {
                 self.on_hint(&mut order, now, hint);
             }
-            if self.must_scan.swap(false, Ordering::Relaxed) {
+            if self.scans.of_disk.swap(false, Ordering::Relaxed) {
                 offer(&mut order, now, self.store.whole_blocks(None));
             }
             entry_at = self.enter(&mut order, now);
@@ -73,9 +73,9 @@ impl Writer {
                 self.flush(is_read);
             }
             if is_read {
-                let unsettled_since = order.unsettled_since();
+                let (unsettled, held) = (order.unsettled_since(), order.held_since());
                 self.shown.send_modify(|it| {
-                    (it.unsettled_since, it.as_of) = (unsettled_since, Some(now))
+                    (it.unsettled_since, it.held_since, it.as_of) = (unsettled, held, Some(now))
                 });
             }
         }
@@ -90,8 +90,10 @@ impl Writer {
             }
             let until = Instant::now() + CHORE_GAP;
             while let Some(left) = until.checked_duration_since(Instant::now()) {
-                if let Err(RecvTimeoutError::Disconnected) = inbox.recv_timeout(left) {
-                    return None;
+                match inbox.recv_timeout(left) {
+                    Err(RecvTimeoutError::Disconnected) => return None,
+                    Ok(Hint::Chain(chain, _)) => self.change(|shown| shown.chain = chain),
+                    _ => {}
                 }
             }
         }
@@ -101,9 +103,10 @@ impl Writer {
     fn begin(&mut self, log: Option<FeedLog>) -> Order {
         let synced = log.as_ref().map(|log| log.end().count());
         let log = log.unwrap_or_else(|| FeedLog::new(random()));
-        let order = Order::new(Instant::now(), &log);
+        let mut order = Order::new(Instant::now(), &log);
+        order.on_chain(Instant::now(), self.shown.borrow().chain);
         self.shown.send_modify(|it| (it.log, it.synced, it.fault) = (Some(log), synced, None));
-        self.must_scan.store(true, Ordering::Relaxed);
+        self.scans.request();
         order
     }
 
@@ -115,7 +118,6 @@ impl Writer {
                         "the slot has gone far back, so the feed's readers must resume by slot"
                     );
                     *order = self.begin(None);
-                    order.on_chain(now, self.shown.borrow().chain);
                 }
                 order.on_header(now, header.id());
             }
@@ -124,7 +126,8 @@ impl Writer {
             }
             Hint::Claim(header) => order.on_header(now, header.id()),
             Hint::Chunks(root) => offer(order, now, self.store.whole_blocks(Some(root))),
-            Hint::Chain(chain) => {
+            Hint::Chain(chain, lacking) => {
+                lacking.into_iter().for_each(|it| order.on_lacking(now, chain.oldest, it));
                 order.on_chain(now, chain);
                 self.change(|shown| shown.chain = chain);
             }

@@ -369,6 +369,24 @@ fn known_issue_upstream_down_a_follower_gives_an_unnamed_header_that_its_other_u
 }
 
 #[test]
+fn a_follower_names_the_slots_that_it_cannot_judge_even_if_their_listers_have_gone() {
+    let mut tree = Tree::new(without_schedule(4));
+    tree.net.stop(3);
+    named_and_published(&mut tree.net, 0..3);
+    tree.net.advance(10);
+    let nodes = [tree.follow(&[0, 1, 2]), tree.follow(&[0, 1, 2, 3])];
+    let unjudged = |tree: &Tree| {
+        let followers = nodes.map(|node| &tree.followers[node - FIRST]);
+        followers
+            .map(|it| Vec::from_iter(it.custody.lacking(tree.net.now, &it.members, false).unjudged))
+    };
+    assert_eq!(unjudged(&tree), [vec![], vec![1]]);
+    (0..3).for_each(|node| tree.net.stop(node));
+    tree.run(150);
+    assert_eq!(unjudged(&tree), [vec![], vec![1]]);
+}
+
+#[test]
 fn a_follower_doubts_an_unnamed_header_for_as_long_as_it_owes_the_block() {
     let mut tree = Tree::new(without_schedule(4));
     tree.net.configure = only_slots_count;

@@ -35,6 +35,12 @@ impl Rig {
         slots.into_iter().for_each(|slot| self.order.on_ready(self.now, block(slot, 1, 1), 9));
     }
 
+    fn lacks(&mut self, blocks: &[Slot], unjudged: &[Slot]) {
+        let blocks = Vec::from_iter(blocks.iter().map(|&slot| block(slot, 1, 1)));
+        let lacking = Lacking { blocks, unjudged: unjudged.iter().copied().collect() };
+        self.order.on_lacking(self.now, self.order.chain.oldest, lacking);
+    }
+
     /// The entries that have come once so much more time has passed.
     fn after(&mut self, time: Duration) -> String {
         self.now += time;
@@ -135,4 +141,29 @@ fn a_block_of_a_false_slot_waits_and_a_log_of_false_slots_is_given_up() {
     rig.after(AT_ONCE);
     rig.order.on_chain(rig.now, chain(11, false));
     assert!(rig.order.is_contradicted_by(11));
+}
+
+#[test]
+fn unjudged_slots_are_waited_for_and_then_reported_once() {
+    let mut rig = Rig::in_slot(20);
+    rig.lacks(&[6], &[2, 3, 5, 7, 9, 12]);
+    rig.ready([8, 20]);
+    assert_eq!(rig.after(HOLD / 2), "");
+    rig.lacks(&[6], &[2, 3, 5, 7, 9]);
+    rig.ready([9]);
+    assert_eq!(rig.after(HOLD / 2), "outage:2-5 gap:6 outage:7-7 8 9 20");
+    rig.restart(20);
+    rig.lacks(&[6], &[2, 3, 4, 5, 7]);
+    assert_eq!(rig.after(PATIENCE), "");
+    rig.ready([3]);
+    assert_eq!(rig.after(AT_ONCE), "late:3");
+}
+
+#[test]
+fn a_slot_that_expires_unjudged_is_an_outage() {
+    let mut rig = Rig::in_slot(20);
+    rig.lacks(&[], &[5]);
+    rig.order.on_chain(rig.now, chain(110, false));
+    rig.lacks(&[], &[]);
+    assert_eq!(rig.after(PATIENCE), "outage:5-5");
 }
