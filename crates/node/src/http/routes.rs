@@ -22,14 +22,14 @@ use super::connections::Connection;
 use super::failure::Failure;
 use super::memory::{Hold, Turn};
 use super::model::{Custody, Problem, Proposer, ProvenChunk, Published, Supplied};
-use super::{Shared, range};
+use super::{Shared, epochs, range};
 use crate::error::Error;
 use crate::handle::upload::Block;
 use crate::handle::{Node, Outcome};
 use crate::items::Batch;
 use crate::publication::Publication;
 use crate::status::Status;
-use crate::validators::{EpochFile, ValidatorSet};
+use crate::validators::EpochFile;
 
 /// Two slots.
 const DEFAULT_DISPERSAL_TIMEOUT_MS: u64 = 12_000;
@@ -350,14 +350,15 @@ pub async fn supply(
 
 /// Announce the next validator set
 ///
-/// Give it a few slots ahead. The node keeps it across restarts. Giving it again is harmless.
+/// Give it a few slots ahead. The node keeps it across restarts. Giving it again is harmless. It inherits nothing, so
+/// it must name `told_proposers`, `proposers_per_slot` and `slots_per_turn` if the set before has them.
 #[utoipa::path(
     post,
     path = "/v1/epochs",
     request_body = EpochFile,
     responses(
         (status = 204),
-        (status = 400, body = Problem, description = "The set is malformed, or too large"),
+        (status = 400, body = Problem, description = "The set is malformed or too large, or leaves out a setting of the set before"),
         (status = 409, body = Problem, description = "It does not follow the newest set, or the node holds too many"),
         (status = 503, body = Problem, description = "An earlier set on the disk could not be read just now"),
         (status = 507, body = Problem, description = "It is in use, but could not be saved"),
@@ -368,11 +369,9 @@ pub async fn set_validators(
     Extension(client): Client,
     request: Request,
 ) -> Reply<StatusCode> {
-    let (epoch, _hold) = receive_json::<EpochFile>(&shared, client, request).await?;
-    // New BLS keys take a millisecond each to check.
-    let set = tokio::task::spawn_blocking(|| ValidatorSet::try_from(epoch)).await;
-    let set = set.map_err(|_| Error::Stopped)?.map_err(Failure::bad_request)?;
-    shared.node.set_validators(set).await?;
+    let (epoch, text, _hold) =
+        receive_json_with_text::<EpochFile>(&shared, client, request).await?;
+    shared.node.set_validators(epochs::read_set(&shared.node, epoch, text).await?).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -381,12 +380,22 @@ pub async fn receive_json<T: DeserializeOwned>(
     client: Arc<Connection>,
     request: Request,
 ) -> Reply<(T, Hold)> {
+    let (value, _, hold) = receive_json_with_text(shared, client, request).await?;
+    Ok((value, hold))
+}
+
+async fn receive_json_with_text<T: DeserializeOwned>(
+    shared: &Shared,
+    client: Arc<Connection>,
+    request: Request,
+) -> Reply<(T, Bytes, Hold)> {
     let (head, body) = request.into_parts();
     let too_large = |_| Failure::bad_request(format!("send {MAX_JSON_BYTES} bytes at most"));
     let (json, hold) =
         shared.uploads.receive(body, client, MAX_JSON_BYTES, Turn::First, too_large).await?;
-    let Json(value) = Json::from_request(Request::from_parts(head, json.into()), &()).await?;
-    Ok((value, hold))
+    let Json(value) =
+        Json::from_request(Request::from_parts(head, json.clone().into()), &()).await?;
+    Ok((value, json, hold))
 }
 
 /// Get a block

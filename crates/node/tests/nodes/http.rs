@@ -260,6 +260,32 @@ fn every_documented_path_exists_and_only_probes_are_open() {
 }
 
 #[test]
+fn a_set_must_name_each_setting_that_it_takes_back() {
+    let served = serve(2);
+    let (api, validators) = (served.apis[0], &served.cluster.validators);
+    let give = |first_slot: u64, setting: Option<(&str, &Value)>| {
+        let mut set =
+            json!({ "first_slot": first_slot, "seed": UNKNOWN_ROOT, "validators": validators });
+        setting.inspect(|&(name, value)| set[name] = value.clone());
+        api.call("POST", "/v1/epochs", set.to_string().as_bytes()).0
+    };
+    let settings = [
+        (10, "told_proposers", json!(true), json!(false)),
+        (20, "proposers_per_slot", json!("all"), json!(1)),
+        (30, "slots_per_turn", json!(4), json!(1)),
+    ];
+    for (slot, name, value, default) in &settings {
+        assert_eq!(give(*slot, Some((name, value))), 204, "{name}");
+        assert_eq!(give(slot + 5, None), 400, "{name}");
+        assert_eq!(give(slot + 5, Some((name, default))), 204, "{name}");
+        assert_eq!(give(slot + 5, None), 204, "{name}");
+    }
+    for set in api.json("GET", "/v1/epochs?from_slot=10", b"").as_array().unwrap() {
+        assert_eq!(served.apis[1].call("POST", "/v1/epochs", set.to_string().as_bytes()).0, 204);
+    }
+}
+
+#[test]
 fn a_chain_can_drive_slots_and_epochs() {
     let served = serve(2);
     let (api, alone) = (served.apis[0], &served.cluster.validators[..1]);
