@@ -162,6 +162,11 @@ func (c *Client) ExplainSlot(ctx context.Context, slot uint64) ([]json.RawMessag
 	return ask[[]json.RawMessage](ctx, c, get("/v1/slots/%d/explain", slot))
 }
 
+// Timings asks the node's linked validators how long the newest block with this root took there, and what bounded it.
+func (c *Client) Timings(ctx context.Context, root Root) (json.RawMessage, error) {
+	return ask[json.RawMessage](ctx, c, get("/v1/blocks/%s/timings", root))
+}
+
 // Status says what the node knows and is doing.
 func (c *Client) Status(ctx context.Context) (status Status, err error) {
 	if status.JSON, err = c.call(ctx, get("/v1/status")); err == nil {

@@ -161,6 +161,7 @@ func TestEveryCallOfTheAPI(t *testing.T) {
 	chunk := must(reader.Chunk(ctx, root, must(reader.Custody(ctx, root)).Chunks[0]))
 	n.expect(bytes.Equal(chunk.Tree, published.Certificate.Header.Tree) && len(chunk.Chunk) > 0, chunk)
 	n.expect(len(must(reader.Explain(ctx, root))) == 1 && len(must(reader.ExplainSlot(ctx, 1))) == 1, "no explanation")
+	n.expect(strings.Contains(string(must(reader.Timings(ctx, root))), `"peers":[{`), "no timings")
 	n.expect(strings.Contains(must(proposer.Metrics(ctx)), "swell_ready"), "no metrics")
 	following, stop := context.WithCancel(ctx)
 	events := map[string]Event{}

@@ -233,6 +233,11 @@ class Swell:
         """Says where the time went, for each block of a slot."""
         return list(self._ask(f"/v1/slots/{slot}/explain"))
 
+    def timings(self, root: str, *, slot: int | None = None) -> dict[str, Any]:
+        """Asks the linked validators how long a block took there, and what bounded it."""
+        query = "" if slot is None else f"?slot={slot}"
+        return dict(self._ask(f"/v1/blocks/{root}/timings{query}"))
+
     def status(self) -> Status:
         """Says what the node knows and is doing."""
         return cast(Status, self._ask("/v1/status"))

@@ -105,6 +105,7 @@ class Nodes(unittest.TestCase):
         index = self.typed("Custody", reader.custody(root))["chunks"][0]
         self.assertEqual(self.typed("Chunk", reader.chunk(root, index))["index"], index)
         self.assertEqual([len(reader.explain(root)), len(reader.explain_slot(1))], [1, 1])
+        self.assertEqual(reader.timings(root, slot=1)["root"], root)
         self.assertIn("swell_ready", proposer.metrics())
         custody = next(event for event in events if event["type"] == "custody")
         self.assertEqual(self.typed("Receipt", custody["receipt"])["signer"], self.keys[0])

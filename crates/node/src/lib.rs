@@ -125,7 +125,7 @@ pub use swell_protocol::{
     BadCertificate, BadEntry, BadKey, Binding, BlockId, BlockState, BlsKey, Certificate, ChainId,
     Confidence, Entries, Entry, Epoch, Header, IndexSet, PeerId, ProposerError, ProposersPerSlot,
     PublicKey, PublishError, Reason, Receipt, Roster, RosterError, Schedule, SecretKey, Signature,
-    Slot, SlotBlock, SlotBlocks, Threshold, Validator, explain,
+    Slot, SlotBlock, SlotBlocks, Threshold, Validator, explain, timings,
 };
 pub use swell_store::{BadCursor, Cursor, CursorError, Fault, GuardError, OpenError};
 pub use validators::{BadEpoch, EpochFile, MAX_FUTURE_EPOCHS, MAX_SLOT, Turns, ValidatorSet};

@@ -23,6 +23,7 @@ mod queries;
 mod query;
 mod relay;
 mod swarm;
+pub mod timings;
 pub mod tips;
 
 pub use engine::{Engine, Input, Output};

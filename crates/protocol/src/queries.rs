@@ -144,6 +144,7 @@ impl Queries {
             Query::Header(name) => State::Header(name),
             Query::SlotBlocks(slot) => State::SlotBlocks(slot),
             Query::ValidatorSet(slot) => State::ValidatorSet(slot),
+            Query::Timings(..) => unreachable!("the swarm gives it to the polls"),
             _ if is_full => return self.reply(id, Reply::Busy(QueryLimit::Pending)),
             Query::StreamEnd(query) => State::StreamEnd(Reading::new(query)),
             Query::Certificate(name, threshold) => {

@@ -34,6 +34,9 @@ pub enum Query {
     /// The set by which another node's certificate of this slot can be judged. The reply is `ValidatorSet` or
     /// `NoValidatorSet`.
     ValidatorSet(Slot),
+    /// A block's time at the linked validators, in this slot or in each one's newest. The reply is `Timings`. It takes up
+    /// to two ticks and [`PATIENCE`](crate::timings::PATIENCE), so give it a later deadline.
+    Timings(Root, Option<Slot>),
 }
 
 /// A get.
@@ -105,6 +108,8 @@ pub enum Reply {
     Certificate(AnyCertificate),
     /// The chain, and the slot's validator set, which peers have confirmed.
     ValidatorSet(ChainId, Arc<Epoch>),
+    /// A block's time here and at the peers.
+    Timings(Box<crate::timings::NetworkTimings>),
     /// This node has caught up, and what was asked for has not arrived here.
     Missing,
     /// The slot that was named is past its retention, in slots and in time, and the block is not arriving.

@@ -7,7 +7,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use swell_codec::Root;
 use swell_node::explain::{Bound, Explanation, LaneFlow, Origin, Phase, Step, Trouble};
+use swell_node::timings::{NetworkTimings, NodeTiming, Outcome};
 use swell_protocol::{BlockState, PublicKey, Slot};
+use ureq::http::Method;
 
 use crate::client::{Client, Target, refusal};
 use crate::status::{basis, size};
@@ -18,6 +20,9 @@ const SHORT_ROOT: usize = 12;
 /// The width of the bar that stands for a block's whole time.
 const BAR: f64 = 40.0;
 
+/// Longer than the node takes to give up on a poll of its peers.
+const POLL_PATIENCE: Duration = Duration::from_secs(15);
+
 #[derive(clap::Args)]
 pub struct Args {
     /// A slot, a root, or the first 12 digits of a root [default: the newest block]
@@ -26,6 +31,9 @@ pub struct Args {
     /// Print everything, as a JSON array with one object for each block that fits
     #[arg(long)]
     json: bool,
+    /// Ask the linked validators for the block's time and bound there, and list the worst first
+    #[arg(long)]
+    network: bool,
     #[command(flatten)]
     target: Target,
 }
@@ -33,14 +41,21 @@ pub struct Args {
 pub fn run(args: Args) -> Result<ExitCode> {
     let client = Client::new(args.target, Duration::ZERO)?;
     let path = path_of(&client, &args.block.unwrap_or_default().to_ascii_lowercase())?;
-    let json = client.get(&format!("/v1/{path}/explain"))?.map_err(refusal)?;
     let out = &mut io::stdout().lock();
+    if args.network {
+        let polls = ask_network(&client, &path)?;
+        match args.json {
+            true => writeln!(out, "{}", serde_json::to_string(&polls)?)?,
+            false => polls.iter().try_for_each(|poll| network(out, poll))?,
+        }
+        return Ok(ExitCode::SUCCESS);
+    }
+    let json = client.get(&format!("/v1/{path}/explain"))?.map_err(refusal)?;
     if args.json {
         writeln!(out, "{}", String::from_utf8_lossy(&json))?;
         return Ok(ExitCode::SUCCESS);
     }
-    let blocks: Vec<Explanation> = serde_json::from_slice(&json)
-        .context("cannot read the validator's answer; use the release of swell that it runs")?;
+    let blocks: Vec<Explanation> = parse(&json)?;
     for (index, block) in blocks.iter().enumerate() {
         if index > 0 {
             writeln!(out, "\n---\n")?;
@@ -51,6 +66,57 @@ pub fn run(args: Args) -> Result<ExitCode> {
         steps(out, block)?;
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn parse<T: serde::de::DeserializeOwned>(json: &[u8]) -> Result<T> {
+    serde_json::from_slice(json)
+        .context("cannot read the validator's answer; use the release of swell that it runs")
+}
+
+/// One poll for each block that fits. Peers may know a root of which this node has never heard.
+fn ask_network(client: &Client, path: &str) -> Result<Vec<NetworkTimings>> {
+    let targets = match client.get(&format!("/v1/{path}/explain"))? {
+        Ok(json) => Vec::from_iter(parse::<Vec<Explanation>>(&json)?.iter().map(|it| {
+            let slot = it.block.slot.map(|slot| format!("?slot={slot}"));
+            format!("/v1/blocks/{}/timings{}", it.block.root, slot.unwrap_or_default())
+        })),
+        Err(problem) if problem.error == "missing" && path.starts_with("blocks/") => {
+            vec![format!("/v1/{path}/timings")]
+        }
+        Err(problem) => return Err(refusal(problem)),
+    };
+    let ask = |target: &String| {
+        parse(&client.ask_within(Method::GET, target, POLL_PATIENCE)?.map_err(refusal)?)
+    };
+    targets.iter().map(ask).collect()
+}
+
+fn network(out: &mut impl Write, poll: &NetworkTimings) -> io::Result<()> {
+    let slot = poll.slot.map(|slot| format!(" of slot {slot}")).unwrap_or_default();
+    writeln!(out, "block     {}{slot}", poll.root)?;
+    let (asked, others) = (poll.peers.len(), poll.other_validators);
+    let why = match asked {
+        0 if others > 0 => "; run this at a validator that has links",
+        _ if asked < others => "; the rest have no link to this node",
+        _ => "",
+    };
+    writeln!(out, "asked     {asked} of {others} other validators{why}")?;
+    writeln!(out, "\nnode          outcome    ms after its header  bound")?;
+    for it @ NodeTiming { key, outcome, ms, bound } in poll.peers.iter().chain([&poll.own]) {
+        let outcome = match outcome {
+            Outcome::NoAnswer => "NO ANSWER",
+            Outcome::Unheard => "UNHEARD",
+            Outcome::Waiting => "WAITING",
+            Outcome::Done => "done",
+            Outcome::Untimed => "untimed",
+        };
+        let ms = ms.map_or("-".into(), |ms| ms.to_string());
+        let bound = serde_json::to_value(bound)?;
+        let bound = bound.as_str().filter(|_| it.bound != Bound::Unknown).unwrap_or("-");
+        let own = if *key == poll.own.key { "  (this node)" } else { "" };
+        writeln!(out, "{key:.12}  {outcome:<9}  {ms:>19}  {bound}{own}")?;
+    }
+    writeln!(out)
 }
 
 fn path_of(client: &Client, name: &str) -> Result<String> {

@@ -55,7 +55,10 @@ pub(super) fn edit(behaviour: Behaviour, control: &mut Control, role: &Role, rng
             _ => {}
         },
         Control::Bulletins { message } => super::trees::edit_bulletins(behaviour, message, rng),
-        Control::Signing { .. } | Control::Addresses { .. } | Control::Tips { .. } => {}
+        Control::Signing { .. }
+        | Control::Addresses { .. }
+        | Control::Tips { .. }
+        | Control::Timings { .. } => {}
     }
 }
 

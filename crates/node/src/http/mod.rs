@@ -26,6 +26,7 @@ mod routes;
 mod scrapes;
 mod slots;
 mod streams;
+mod timings;
 mod tls;
 
 use std::io;
@@ -131,6 +132,7 @@ impl FromRef<Shared> for Node {
         routes::evidence,
         routes::explain,
         routes::explain_slot,
+        timings::timings,
         slots::slot_blocks,
         events::events,
         routes::status,
@@ -312,6 +314,7 @@ fn router(tokens: Tokens) -> Router<Shared> {
         .route("/v1/blocks/{root}/evidence", get(routes::evidence))
         .route("/v1/blocks/{root}/explain", get(routes::explain))
         .route("/v1/slots/{slot}/explain", get(routes::explain_slot))
+        .route("/v1/blocks/{root}/timings", get(timings::timings))
         .route("/v1/events", get(events::events))
         .route("/v1/status", get(routes::status))
         .route("/v1/promote", post(promote::promote))

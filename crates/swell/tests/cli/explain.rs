@@ -5,6 +5,7 @@ use std::fs;
 use crate::common::{Network, Running, eventually};
 use rustix::process::Signal;
 use swell_node::explain::{Explanation, Origin};
+use swell_node::timings::{NetworkTimings, Outcome};
 
 #[test]
 fn a_late_block_is_logged_and_explained_by_its_root_or_its_slot() {
@@ -13,7 +14,7 @@ fn a_late_block_is_logged_and_explained_by_its_root_or_its_slot() {
     network.set_ceilings(3..4, 2.0);
     let log = network.path("log");
     let _slow = Running::logging_to(&log, &mut network.command("run @3"));
-    let _others = network.start(0..3);
+    let others = network.start(0..3);
     network.succeeds("status --wait-ready 60 @3");
     network.fails("explain @3", "no block yet");
 
@@ -36,6 +37,36 @@ fn a_late_block_is_logged_and_explained_by_its_root_or_its_slot() {
     assert!(network.succeeds(&format!("explain {root} @0")).contains("outcome   certified"));
     network.fails("explain 999999 @3", "no header for that slot");
     network.fails(&format!("explain {} @3", "ab".repeat(32)), "no retained block");
+
+    // A loaded host can hold up an answer, or a link.
+    let ask = |root: &str| {
+        let json = network.succeeds(&format!("explain --network --json {root} @0"));
+        let [poll]: [NetworkTimings; 1] = serde_json::from_str(&json).unwrap();
+        poll
+    };
+    let outcomes = |root: &str| Vec::from_iter(ask(root).peers.iter().map(|it| it.outcome));
+    let (slow, ms) = (network.status(3).swarm.key, it.block.verdict_ms.unwrap());
+    eventually("the proposer learns the slow node's time and bound", || {
+        let poll = ask(&root);
+        assert_eq!((poll.other_validators, poll.own.outcome), (3, Outcome::Done));
+        assert!(poll.peers.is_sorted_by_key(|it| (it.outcome, std::cmp::Reverse(it.ms))));
+        let said = poll.peers.iter().find(|it| it.key == slow && it.outcome == Outcome::Done);
+        said.inspect(|said| {
+            assert!((f64::from(said.ms.unwrap()) - ms).abs() <= 1.0, "{said:?}, and {ms} there");
+            assert_eq!(said.bound, it.bound);
+        })
+        .is_some()
+    });
+    let text = network.succeeds(&format!("explain --network {root} @0"));
+    assert!(text.contains(&format!("{slow:.12}")) && text.contains("(this node)"), "{text}");
+    eventually("nobody knows another root", || outcomes(&"ab".repeat(32)) == [Outcome::Unheard; 3]);
+    others[1].signal(Signal::STOP);
+    let after_a_stop = outcomes(&root);
+    others[1].signal(Signal::CONT);
+    assert!(
+        after_a_stop.iter().filter(|&&it| it != Outcome::NoAnswer).count() <= 2,
+        "{after_a_stop:?}"
+    );
 }
 
 #[test]

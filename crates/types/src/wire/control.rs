@@ -5,6 +5,7 @@ use super::bulletins::Bulletins;
 use super::lookup::Lookup;
 use super::repair::Repair;
 use super::signing::Signing;
+use super::timings::Timings;
 use super::tips::Tips;
 use super::wire_enum;
 
@@ -23,6 +24,8 @@ wire_enum! {
         4 => Tips { message: Tips },
         /// What a named upstream tells the followers that it has no place for.
         5 => Bulletins { message: Bulletins },
+        /// How long a block took, for an operator.
+        6 => Timings { message: Timings },
     }
 }
 
@@ -36,6 +39,7 @@ impl Control {
             Self::Addresses { message } => message.price(),
             Self::Tips { message } => message.price(),
             Self::Bulletins { message } => message.price(),
+            Self::Timings { message } => message.price(),
         }
     }
 

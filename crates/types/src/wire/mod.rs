@@ -23,6 +23,7 @@ pub mod repair;
 mod run;
 pub mod signing;
 mod spare;
+pub mod timings;
 pub mod tips;
 
 use std::ops::RangeInclusive;

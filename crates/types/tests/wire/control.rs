@@ -8,6 +8,7 @@ use swell_types::wire::grants::{
 use swell_types::wire::lookup::*;
 use swell_types::wire::repair::*;
 use swell_types::wire::signing::*;
+use swell_types::wire::timings::{Timed, Timings};
 use swell_types::wire::tips::{Saying, SetName, Tip, Tips, Turn};
 use swell_types::wire::{Control, List};
 use swell_types::{ChainId, Header, Receipt, SecretKey, Term};
@@ -20,6 +21,7 @@ pub fn examples(header: Header, receipt: &Receipt) -> Vec<(&'static str, Control
         addresses(),
         tips(header),
         bulletins(header),
+        timings(header),
     ]
     .concat()
 }
@@ -60,6 +62,15 @@ fn bulletins(header: Header) -> Vec<(&'static str, Control)> {
             "Bulletins::Next, a page",
             next(bulletins::Body::Page { number: 4, changes: List(changes) }),
         ),
+    ])
+}
+
+fn timings(header: Header) -> Vec<(&'static str, Control)> {
+    let (root, slot) = (header.id().root, Some(300));
+    let timed = Some(Timed { is_done: true, ms: 719, bound: 1 });
+    named(vec![
+        ("Timings::Ask", Timings::Ask { root, slot }),
+        ("Timings::Answer", Timings::Answer { root, slot, is_known: true, timed }),
     ])
 }
 
