@@ -20,6 +20,24 @@ pub fn text(id: GuardId) -> String {
 pub fn read(path: &Path) -> Result<GuardId, GuardFault> {
     let fault = |cause| GuardFault::NoIdFile(format!("{} has no id ({cause})", path.display()));
     let text = std::fs::read_to_string(path).map_err(|error| fault(error.to_string()))?;
-    let bytes = FromHex::from_hex(text.trim()).map_err(|_| fault("it is not 32 hex digits".into()));
-    Ok(GuardId { bytes: bytes? })
+    parse(&text).ok_or_else(|| fault("it is not 32 hex digits".into()))
+}
+
+fn parse(text: &str) -> Option<GuardId> {
+    let bytes = FromHex::from_hex(text.trim_start_matches('\u{feff}').trim()).ok()?;
+    Some(GuardId { bytes })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_id_is_read_as_an_editor_saves_it() {
+        let digits = "aB".repeat(16);
+        for text in [digits.clone(), format!(" {digits}\n\n"), format!("\u{feff}{digits}\r\n")] {
+            assert_eq!(parse(&text).map(|id| id.bytes), Some([0xab; 16]));
+        }
+        assert!(parse(&digits[2..]).is_none());
+    }
 }

@@ -270,7 +270,10 @@ async fn reload_followers(node: &Node, in_use: &mut ConfigFile, file: &ConfigFil
 async fn reload(node: &Node, path: &Path) -> Result<(), Box<dyn std::error::Error>> {
     let (path, prints) = (path.to_owned(), node.status().await?.roster);
     let mut roster = apart(move || RosterFile::load_with(&path, config::read_text_again)).await??;
-    let limit = std::mem::replace(&mut roster.max_block_bytes, node.max_block_bytes());
+    // These two change by restarts of one node at a time, and must keep out no epoch meanwhile.
+    let in_use = (node.max_block_bytes(), prints.public);
+    let needs_restart = (roster.max_block_bytes, roster.public) != in_use;
+    (roster.max_block_bytes, roster.public) = in_use;
     let roster = Arc::new(roster);
     let oldest = prints.epochs.first().map_or(0, |epoch| epoch.first_slot);
     let compare = |prints: RosterPrints| {
@@ -307,7 +310,7 @@ async fn reload(node: &Node, path: &Path) -> Result<(), Box<dyn std::error::Erro
         tracing::error!(%cause, "the roster's epochs are in use, but not yet on disk; check the disk");
     }
     match compare(node.status().await?.roster).await? {
-        Ok(_) | Err(Mismatch::Extra(_)) if limit != roster.max_block_bytes => {
+        Ok(_) | Err(Mismatch::Extra(_)) if needs_restart => {
             tracing::error!("reloaded only the roster's epochs: {}", Mismatch::Settings)
         }
         Ok(fingerprint) => tracing::info!(fingerprint, "reloaded the roster"),

@@ -28,6 +28,9 @@ pub struct RosterPrints {
     /// A retention that is set has no ten minutes, even if its number is the default's. Earlier releases do not say.
     #[serde(default)]
     pub retention_is_set: Option<bool>,
+    /// Whether strangers may follow. Peers need not agree on it, so it is not in `settings`.
+    #[serde(default)]
+    pub public: bool,
     /// Of each validator set that it holds, oldest first.
     pub epochs: Vec<EpochPrint>,
 }
@@ -48,7 +51,7 @@ pub enum Mismatch {
     /// They differ in something that only a start reads.
     #[error(
         "the node runs with another chain, genesis_unix_ms, slot_ms, rounds_per_height, \
-         retained_slots or max_block_bytes than the roster's; restart it, or put the old roster back"
+         retained_slots, max_block_bytes or public than the roster's; restart it, or put the old roster back"
     )]
     Settings,
     /// Only the file has an epoch that begins here.
@@ -89,6 +92,7 @@ impl RosterPrints {
     pub fn compare(&self, roster: &RosterFile) -> Result<(), Mismatch> {
         let epochs = &roster.epochs;
         if self.settings != Settings::of_roster(roster).print()
+            || self.public != roster.public
             || self.retention_is_set.is_some_and(|it| it != roster.retained_slots.is_some())
         {
             return Err(Mismatch::Settings);
@@ -156,21 +160,24 @@ pub(crate) struct Settings {
     rounds: u64,
     retained_slots: Option<u64>,
     max_block_bytes: u64,
+    public: bool,
 }
 
 impl Settings {
     pub fn of(config: &Config, genesis_unix_ms: Option<u64>) -> Self {
-        let Config { chain, retained_slots, max_block_bytes, .. } = *config;
+        let Config { chain, retained_slots, max_block_bytes, is_public: public, .. } = *config;
         let (slot_ms, rounds) =
             (config.slot_duration.as_millis() as u64, config.rounds_per_height.get());
-        Self { chain, genesis_unix_ms, slot_ms, rounds, retained_slots, max_block_bytes }
+        Self { chain, genesis_unix_ms, slot_ms, rounds, retained_slots, max_block_bytes, public }
     }
 
     fn of_roster(roster: &RosterFile) -> Self {
-        let RosterFile { genesis_unix_ms, slot_ms, retained_slots, max_block_bytes, .. } = *roster;
+        let RosterFile {
+            genesis_unix_ms, slot_ms, retained_slots, max_block_bytes, public, ..
+        } = *roster;
         let (chain, rounds) =
             (ChainId::named(&roster.chain), roster.rounds_per_height.map_or(1, u64::from));
-        Self { chain, genesis_unix_ms, slot_ms, rounds, retained_slots, max_block_bytes }
+        Self { chain, genesis_unix_ms, slot_ms, rounds, retained_slots, max_block_bytes, public }
     }
 
     fn print(&self) -> String {
@@ -182,6 +189,6 @@ impl Settings {
     /// What a node with these settings and sets shows.
     pub fn prints(&self, epochs: Vec<EpochPrint>) -> RosterPrints {
         let retention_is_set = Some(self.retained_slots.is_some());
-        RosterPrints { settings: self.print(), retention_is_set, epochs }
+        RosterPrints { settings: self.print(), retention_is_set, public: self.public, epochs }
     }
 }

@@ -30,7 +30,7 @@ pub struct Args {
     #[arg(long, value_name = "SLOT")]
     from_slot: Option<u64>,
     /// Go on after the block with this cursor
-    #[arg(long, value_name = "CURSOR")]
+    #[arg(long, value_name = "CURSOR", value_parser = |text: &str| text.trim().parse::<Cursor>())]
     after: Option<Cursor>,
     /// Exit after the blocks that the node has now
     #[arg(long)]

@@ -84,7 +84,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         write_file(&config, &format!("{rest}\n{note}\nupstreams = {upstreams}\n"))?;
         note!("Wrote a key, a token and {}. The public key is:\n", config.display());
         say!("{}", key.public())?;
-        note!("\nHave each upstream's operator add it to `followers`.");
+        note!(
+            "\nUnless the roster has `public = true`, have each upstream's operator add it to `followers`."
+        );
         return Ok(next_steps(&out.join(roster), &config));
     }
     let bls = Some(key.bls().public());

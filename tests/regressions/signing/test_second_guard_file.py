@@ -117,7 +117,8 @@ def test_a_spare_with_no_shared_guard_says_that_it_needs_promotion(network):
     net = network(4, "--slot-ms", 500).up()
     spare = standing_by(net.add_spare(net[0]))
     assert happens(lambda: "will not take over" in spare.log(), 5)
-    assert "will not take over" in spare.swell("doctor").stdout
+    doctor = spare.swell("doctor").stdout
+    assert "will not take over" in doctor and "WARN  node     another node is running" in doctor
     assert "swell promote" in spare.swell("status").stdout
     assert [node.metric("swell_spare_needs_promotion") for node in (net[0], spare)] == [0, 1]
     refused = spare.swell("promote")

@@ -344,7 +344,7 @@ fn check_node(findings: &mut Findings, config: &ConfigFile, status: Option<&Stat
         } else if swarm.standby {
             let found = "another node is running with this key, so this one is on standby and signs nothing";
             let fix = "leave it as a hot spare; or else stop one of them";
-            findings.fail("node", found, fix);
+            findings.warn("node", found, fix);
         } else {
             let fix = match swarm.peer_rosters.outvoted || swarm.peer_rosters.outvoted_on_settings {
                 true => "see its roster, above",

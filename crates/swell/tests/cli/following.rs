@@ -57,6 +57,16 @@ fn a_sighup_lets_a_follower_in_and_puts_it_out() {
     let root = network.succeeds("publish block @0");
     assert!(network.output(&format!("get {root} --timeout-ms 60000 @5")).stdout == [7; 30_000]);
 
+    // A cursor that was kept in a file can bring its line's end along.
+    let mut line = String::new();
+    eventually("the feed has the block", || {
+        line = network.succeeds("follow --once @5");
+        line.contains(&root)
+    });
+    let cursor = format!("{}\r\n", line.split_whitespace().nth(4).unwrap());
+    let rest = network.command("follow --once @5 --after").arg(cursor).output().unwrap();
+    assert!(rest.status.success() && rest.stdout.is_empty(), "{rest:?}");
+
     let before = refusals();
     reload(&[]);
     eventually("another refusal", || refusals() > before);

@@ -44,6 +44,22 @@ fn a_new_epoch_does_not_hide_a_later_one_that_differs() {
 }
 
 #[test]
+fn a_change_of_public_asks_for_a_restart_and_keeps_out_no_epoch() {
+    let (network, running) = start(50);
+    network.edit_roster(|roster| {
+        roster.public = true;
+        insert(roster, 2, 60);
+    });
+    let logged = || fs::read_to_string(network.path("log")).unwrap();
+    running.signal(Signal::HUP);
+    eventually("the reload", || logged().contains("reloaded"));
+    assert!(logged().contains("or public than the roster's; restart it"), "{}", logged());
+    assert!(epochs(&network).contains(&60) && !network.status(0).roster.public);
+    let doctor = String::from_utf8(network.output("doctor @0").stdout).unwrap();
+    assert!(doctor.contains("or public than the roster's"), "{doctor}");
+}
+
+#[test]
 fn a_bad_entry_keeps_out_the_epochs_before_it() {
     let (network, running) = start(50);
     network.edit_roster(|roster| {
