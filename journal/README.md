@@ -73,6 +73,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [One feed of blocks](the-feed.md): when a block enters it, and what a cursor is.
 - [Explaining a block](explaining-a-block.md) on a live node, and [clients that take too much](clients-that-take-too-much.md).
 - [A toy chain from the manual alone](a-toy-chain-from-the-manual.md), and what the manual left out.
+- [The release of wire 5](the-release-of-wire-5.md): the upgrade, the new interface and the packages, used from outside.
 - [Getting ready to release](releasing.md), and [upgrading one node at a time](upgrades.md), which wire version 3 gave up.
 
 ## Speed
