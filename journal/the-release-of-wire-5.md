@@ -15,7 +15,7 @@ The earlier procedure could not be followed with a spare:
 | stop all nodes | by the manual, a spare takes over when its twin stops first, and both could then start as spares | spares stop first and start last |
 | `status --wait-ready 600` at each | a spare is never ready, so that can only time out | spares are left out |
 
-With those changes it passed 12 runs of 12, three of each form, on a build with debug assertions and a host with a load of about 160. A run stores about 30 blocks before the upgrade, and takes 45 s.
+With those changes it passed 12 runs of 12, three of each form, on a build with debug assertions and a host with a load of about 160, and 4 of 4 on the release build. A run stores about 30 blocks before the upgrade, and takes 45 s.
 Two earlier runs with etcd failed because the test ran `swell guard init` on both hosts, which the manual forbids. The second id replaced the first, and the active node's log said so.
 
 The changelog had three procedures, one for each release. The newest serves formats 3 to 5, so it is the only one left. Its entry went from 2,100 words to 1,100.
@@ -47,7 +47,7 @@ About 70 bad or untidy values went to the new flags, over 20 to the new routes, 
 
 Left as they are: `guard_user` without etcd and `guard` at a follower are ignored without a word, and `swell sentry --for` takes 32 bytes that are no key.
 
-## The reproductions of this round's issues
+## The earlier reproductions
 
 On a release build of d85caf12, once each, on four cores of a host with a load of 100 to 350:
 
@@ -61,3 +61,5 @@ On a release build of d85caf12, once each, on four cores of a host with a load o
 ## The packages
 
 `cargo install --git` needs the package's name, `swell-cli`, since the repository has eleven packages with programs. The manual now gives the command.
+
+One release build was made, by that command from a local clone. Outside the checkout, four of its nodes moved 5 MB, and `swell root` agreed with `publish`. `scripts/check-package` then packed the same program, installed the Debian package, and moved a block each way. So the packed program had the lab, which `scripts/package` leaves out when it builds its own. An upgrade from the earlier package, and a live systemd, were not tried.
