@@ -8,6 +8,7 @@
 
 mod probe;
 mod recovery;
+mod starvation;
 
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use tracing::debug;
 
 use self::probe::Probe;
 use self::recovery::Regrowth;
+use self::starvation::Starvation;
 use super::cut::{Cut, Ground};
 use super::judge::{Finding, Judge};
 use super::loss::{LossTest, Lossy};
@@ -109,6 +111,7 @@ pub(super) struct Controller {
     judge: Judge,
     cut: Cut,
     regrowth: Regrowth,
+    starvation: Starvation,
     loss_test: LossTest,
     sharing: Sharing,
     /// Whether a short train has shown far more than a long one, as behind a policer.
@@ -237,6 +240,7 @@ impl Controller {
             judge: Judge::new(direction),
             cut: Cut::new(remembered.unwrap_or(0.0)),
             regrowth: remembered.map_or(Regrowth::Unmeasured, |_| Regrowth::Measured),
+            starvation: Starvation::default(),
             loss_test: LossTest::default(),
             sharing: Sharing::default(),
             is_policed: false,
@@ -404,7 +408,7 @@ impl Controller {
             && self.direction == Direction::Down
             && matches!(self.state, State::Steady { .. });
         let event = if is_overloaded(finding) && is_overloaded(last) && !is_short {
-            Event::Overloaded(most)
+            Event::Overloaded(most.max(self.starved_floor(finding.dropped + last.dropped)))
         } else if finding.has_queue || finding.is_full {
             Event::Queued(least)
         } else {
@@ -552,13 +556,16 @@ impl Controller {
                 self.regrowth.on_overload(is_loss_alone, rate, self.cut.shown());
                 if GROWTH * rate < self.cut.shown() {
                     let ground = if is_queued { Ground::Queue } else { Ground::Weak };
-                    self.cut.on_overload(ground, rate);
+                    self.cut.on_overload(self.starvation.ground(ground), rate);
                 }
             }
             TrainPassed(delivered) | Carried(delivered) | Queued(delivered) => {
                 self.cut.on_delivered(delivered.min(rate));
             }
             TrainFilled { .. } => self.regrowth = Regrowth::Measured,
+        }
+        if matches!(event, Overloaded(_) | TrainFilled { .. }) {
+            self.starvation.on_full(rate);
         }
         if matches!(event, Overloaded(_) | TrainFilled { .. } | Queued(_)) {
             self.full_at = rate;

@@ -6,9 +6,12 @@
 //!
 //! The limit is the traffic, scaled by the load. That is wrong for a light load, which is mostly fixed costs and
 //! waits for a core. So only a heavy load sets the limit, and it expires otherwise.
+//!
+//! Packets are timed when they are read. While a node is *starved* of CPU, its own delays therefore look like a link's queue.
 
 use std::time::Duration;
 
+use super::STANDING_QUEUE;
 use super::burst::Grain;
 use crate::{BYTES_PER_MBIT, Time};
 
@@ -18,9 +21,11 @@ const HEAVY_LOAD: f64 = 0.5;
 /// The load is averaged over a slot, so that one block's burst sets no limit, and over this long at least.
 const LEAST_SPAN: Duration = Duration::from_millis(400);
 /// No limit is lower, in bytes a second. A host that is busy with less than half of this is busy with other work.
-const LEAST_LIMIT: f64 = 40.0 * BYTES_PER_MBIT;
+pub(super) const LEAST_LIMIT: f64 = 40.0 * BYTES_PER_MBIT;
 /// Under a light load the limit doubles in this many spans, until it exceeds the link.
 const DOUBLING_SPANS: f64 = 4.0;
+/// A node counts as starved for this long after a heavy load or a late timer. By then the packets that it held up have been read.
+const STARVED_FOR: Duration = Duration::from_millis(1500);
 
 /// Rates are in bytes a second.
 pub(super) struct Cpu {
@@ -30,11 +35,18 @@ pub(super) struct Cpu {
     /// The mean of the two directions.
     traffic: f64,
     limit: f64,
+    starved_until: Time,
 }
 
 impl Cpu {
     pub fn new() -> Self {
-        Self { mark: None, load: 0.0, traffic: 0.0, limit: f64::INFINITY }
+        Self {
+            mark: None,
+            load: 0.0,
+            traffic: 0.0,
+            limit: f64::INFINITY,
+            starved_until: Time::ZERO,
+        }
     }
 
     pub fn load(&self) -> f64 {
@@ -50,12 +62,26 @@ impl Cpu {
         self.limit
     }
 
+    pub fn is_starved(&self, now: Time) -> bool {
+        now < self.starved_until
+    }
+
+    /// A timer has run with this `lateness`. That tells of the CPU only if the driver has one to report on.
+    pub fn on_timer(&mut self, now: Time, lateness: Duration) {
+        if self.mark.is_some() && lateness > STANDING_QUEUE {
+            self.starved_until = now + STARVED_FOR;
+        }
+    }
+
     /// Takes in the `load` since the last report, and all the bytes that have crossed a link whose faster
     /// direction has this `rate`.
     pub fn observe(&mut self, now: Time, load: f64, bytes: u64, slot: Duration, rate: f64) {
         let Some((then, before)) = self.mark.replace((now, bytes)).filter(|it| it.0 < now) else {
             return;
         };
+        if load >= HEAVY_LOAD {
+            self.starved_until = now + STARVED_FOR;
+        }
         let spans = (now - then).div_duration_f64(slot.max(LEAST_SPAN));
         let weight = 1.0 - (-spans).exp();
         let traffic = bytes.saturating_sub(before) as f64 / 2.0 / (now - then).as_secs_f64();

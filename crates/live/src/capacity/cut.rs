@@ -13,6 +13,8 @@ use super::controller::agree;
 /// A first cut holds for this many periods, and one that keeps returning for up to the second.
 const FIRST_HOLD: f64 = 5.0;
 const LONGEST_HOLD: f64 = 80.0;
+/// The longest hold of a cut that a starved node has made.
+const LONGEST_STARVED_HOLD: f64 = 20.0;
 /// A cut that returns holds this many times longer. Each step that meets no overload halves that again.
 const BACKOFF: f64 = 4.0;
 /// An overload takes this many periods to show, so steps are no closer.
@@ -31,6 +33,8 @@ pub(super) enum Ground {
     Queue,
     /// Loss, which may be an outage. Or a queue on the way here, which may be in front of the senders.
     Weak,
+    /// A reading that was taken while this node was starved of CPU. It expires as soon on an idle link as under traffic.
+    Starved,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -77,6 +81,11 @@ impl Cut {
         self.phase != Phase::Whole
     }
 
+    /// True if an idle period speaks against the cut in force.
+    pub fn expires_when_idle(&self) -> bool {
+        matches!(self.phase, Phase::Held(ground) | Phase::Raised { ground, .. } if ground == Ground::Starved)
+    }
+
     /// The capacity of a link with this `pace`.
     pub fn capacity(&self, pace: f64) -> f64 {
         self.window.into_iter().fold(self.grounded(pace), f64::max)
@@ -109,6 +118,9 @@ impl Cut {
                 (self.hold, self.age) = ((BACKOFF * self.hold).min(LONGEST_HOLD), 0.0);
             }
         }
+        if ground == Ground::Starved {
+            self.hold = self.hold.min(LONGEST_STARVED_HOLD);
+        }
         self.phase = Phase::Held(ground);
     }
 
@@ -126,7 +138,7 @@ impl Cut {
             Phase::Held(ground) => (pace, ground, self.hold),
             Phase::Raised { from, ground } => (from, ground, (self.hold / 2.0).max(SHORTEST_STEP)),
         };
-        self.age += if has_passed && ground == Ground::Weak { 1.0 } else { UNTESTED };
+        self.age += if has_passed && ground != Ground::Queue { 1.0 } else { UNTESTED };
         if self.age < hold {
             return pace;
         }

@@ -18,7 +18,7 @@
 //! | `burst` | what a link carries that is faster than any paced train |
 //! | `trains` | the padding that goes out, and what peers may ask for |
 //! | `grants` | each peer's share of the downlink |
-//! | `cpu` | the most that the node claims of its link, if its cores carry less |
+//! | `cpu` | the most that the node claims of its link, if its cores carry less, and whether it is starved |
 //! | `queries` | what other parts are told: the estimates, the delays and the rate at which to send |
 //!
 //! This part owns both estimates and all grants. It knows other parts only by a [`View`].
@@ -390,7 +390,9 @@ impl Capacity {
         }
         let farthest = view.contacts.iter().filter_map(|contact| contact.rtt).max();
         self.is_local = farthest.is_some_and(|rtt| rtt < LOCAL_RTT);
+        self.cpu.on_timer(now, view.lateness);
         for gauge in &mut self.gauges {
+            gauge.controller.set_starved(self.cpu.is_starved(now));
             gauge.controller.on_block(view.live_block_bytes, self.is_local);
         }
         // Live blocks that are longer than a train, or that load the link, are probe enough, and a

@@ -205,6 +205,9 @@ impl Prober {
                 schedule.expected = gauge.controller.rate();
                 gauge.controller.begin_probe();
             }
+            if gauge.controller.begin_recheck(cx.now) {
+                schedule.is_for_backlog = false;
+            }
             if self.trial.is_none() {
                 self.trial = self.launch(cx, direction, contacts, gauge, trains);
             }

@@ -2,6 +2,7 @@
 
 mod methods;
 mod model;
+mod starved;
 
 use std::time::Duration;
 

@@ -162,10 +162,10 @@ impl Controller {
         });
         self.proven = Some(self.rate);
         if is_full {
-            // Loss alone may be a spell, so only a queue settles that the link has slowed.
-            let is_cut = !finding.has_queue && GROWTH * self.rate < shown;
+            // Loss alone may be a spell, so only a queue settles that the link has slowed, and not one of this node's making.
+            let is_cut = (!finding.has_queue || self.is_starved()) && GROWTH * self.rate < shown;
             if is_cut {
-                self.cut.on_overload(Ground::Weak, self.rate);
+                self.cut.on_overload(self.starvation.ground(Ground::Weak), self.rate);
             } else {
                 self.cut = Cut::new(self.rate);
             }

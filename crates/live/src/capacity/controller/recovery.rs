@@ -64,7 +64,8 @@ impl Controller {
         }
         // Grants add up to more than the pace, so loss on the way here does not show that it is right.
         let is_full = last.has_queue || (is_up && last.is_full);
-        let pace = self.cut.end_period(self.rate, had_pieces && !is_full);
+        let has_passed = (had_pieces || self.cut.expires_when_idle()) && !is_full;
+        let pace = self.cut.end_period(self.rate, has_passed);
         if pace != self.rate {
             debug!(direction = ?self.direction, pace, "a cut expires");
             (self.rate, self.full_at) = (pace, pace);

@@ -55,6 +55,8 @@ pub struct Model {
     /// Whether all real traffic goes to the third.
     pub is_captured: bool,
     pub padding_bytes: f64,
+    /// The load that the driver reports of its CPU, if it does.
+    pub cpu_load: Option<f64>,
     cx: Cx,
     capacity: Capacity,
     tick_at: Time,
@@ -79,6 +81,7 @@ impl Model {
             steady: 0.0,
             is_captured: false,
             padding_bytes: 0.0,
+            cpu_load: None,
             capacity: Capacity::new(&mut cx, &config(ME), Default::default()),
             cx,
             tick_at: Time::ZERO,
@@ -164,6 +167,9 @@ impl Model {
         }
         if now >= self.tick_at {
             self.tick_at = now + TICK;
+            if let Some(load) = self.cpu_load {
+                self.capacity.on_cpu_load(&self.cx, load, ms(1000));
+            }
             self.capacity.tick(&mut self.cx, &View { contacts: &self.contacts, ..self.view });
         }
         while let Some(Signal::Send(peer, Message::WantTrain { kb_per_s, span_ms, .. })) =
