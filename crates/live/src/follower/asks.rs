@@ -48,6 +48,8 @@ pub(crate) struct Ask {
     /// Whether it is the source's own block, and was taken up in its turn.
     pub is_own: bool,
     pub promise: Promise,
+    /// When the block last joined the source's queue. It leaves that whenever the source owes nothing of it.
+    pub queued_at: Time,
     /// How many chunks have come, and whether any since the promise was new.
     pub served: u32,
     pub was_useful: bool,
@@ -66,6 +68,7 @@ impl Ask {
             twin: None,
             is_own,
             promise,
+            queued_at: promise.made_at,
             served: 0,
             was_useful: false,
             waiting,
@@ -99,6 +102,13 @@ fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, scale: usize) {
 impl Asks {
     pub fn roots(&self) -> impl Iterator<Item = Root> {
         self.open.iter().map(|ask| ask.id.root)
+    }
+
+    /// The blocks of which the source owes something, in the order in which it sends old ones.
+    pub fn owed_in_order(&self) -> impl Iterator<Item = Root> {
+        let mut owed = Vec::from_iter(self.open.iter().filter(|ask| ask.promise.owed > 0));
+        owed.sort_by_key(|ask| ask.queued_at);
+        owed.into_iter().map(|ask| ask.id.root)
     }
 
     pub fn get(&self, root: Root) -> Option<&Ask> {

@@ -4,6 +4,7 @@
 //! are asked for as earlier ones finish: clients' and relays' first, and then those for repair. Among equals, the root
 //! that was asked for longest ago goes first, so that roots which nobody has cannot hold up the others. But a question can
 //! be lost, and so can the block that it began. So a few questions are *recalls*, by which a root regains its place.
+//! Roots also become known in any order. So a client's root needs no free place if a later one has taken its turn.
 //!
 //! Each upstream has its own places and its own record of questions. So a liar that fills its places holds up no other.
 
@@ -27,6 +28,8 @@ use crate::{PeerId, Time};
 pub(super) const MAX_OLD: usize = MAX_FEEDS / 2;
 /// So many of them may be for repair.
 pub(super) const MAX_REPAIRS: usize = MAX_OLD / 2;
+/// So many roots at a time may pass later ones without a place. The second keeps the upstream busy between them.
+const MAX_PASSING: usize = 2;
 /// A question holds a place for this long. A client's root is then asked for again.
 const ANSWER_TIME: Duration = Duration::from_millis(250);
 /// A root for repair is asked for again after this long, and then after twice as long each time, up to 32 s.
@@ -132,7 +135,7 @@ impl Follower {
     }
 }
 
-/// Moves back the late old blocks that have yet to begin, if a more urgent one waits behind them at this upstream.
+/// Moves back the late old blocks, if a more urgent one waits behind them at this upstream.
 fn restore_order(
     cx: &Cx,
     upstream: &mut Upstream,
@@ -142,9 +145,9 @@ fn restore_order(
     let now = cx.now;
     let waits = |root: &Root| {
         let arrival = arrivals.iter().find(|it| it.id.root == *root && now - it.began_at > LATE);
-        arrival.is_some_and(|it| it.reason == Reason::Ordered && it.held.count() == 0)
+        arrival.is_some_and(|it| it.reason == Reason::Ordered && !it.is_gathered())
     };
-    let waiting = upstream.asks.roots().filter(waits);
+    let waiting = upstream.asks.owed_in_order().filter(waits);
     let mut line = Vec::from_iter(waiting.filter_map(|it| Some((lacking.get(&it)?.priority, it))));
     let mut rest = line.clone().into_iter();
     line.sort_by_key(|&(priority, _)| priority);
@@ -188,14 +191,24 @@ fn find_at(
             && (asked_at.is_none() || questions.may_recall(now, root))
     });
     let first = waiting.min_by_key(|&(_, &(_, _, priority, slot, _))| (priority, slot));
+    let most_urgent = first.map(|(_, &(_, _, priority, _, root))| (priority, root));
     let recall = first.and_then(|(at, &(_, asked_at, .., root))| asked_at.and(Some((at, root))));
     recall.into_iter().for_each(|(at, _)| due[..=at].rotate_right(1));
 
     let open = questions.asked.iter().filter(|(_, (at, _))| now - *at < ANSWER_TIME);
-    let open = open.filter(|&(&root, _)| arrival(root).is_none()).count();
+    let open = Vec::from_iter(open.map(|(&root, _)| root).filter(|&it| arrival(it).is_none()));
     let placed =
         || arrivals.iter().filter(|it| it.is_gathered() || upstream.is_asked_for(it.id.root));
     let old = placed().filter(|it| it.reason == Reason::Ordered).count();
+    let priority_of = |root: &Root| Some(lacking.get(root)?.priority);
+    let fetched = placed().filter(|it| it.reason == Reason::Ordered && !it.is_gathered());
+    let fetched = Vec::from_iter(fetched.filter_map(|it| priority_of(&it.id.root)));
+    let passing = most_urgent.filter(|&(priority, _)| {
+        let others = fetched.iter().copied().chain(open.iter().filter_map(priority_of));
+        fetched.iter().any(|&it| it > priority && matches!(it, Priority::Client(_)))
+            && others.filter(|&it| it <= priority).count() < MAX_PASSING
+    });
+    let open = open.len();
     // Live blocks must not keep every client out. One block at a time is enough, and more would push out earlier ones.
     let has_client = placed().any(|it| {
         it.reason == Reason::Ordered
@@ -220,8 +233,8 @@ fn find_at(
         let places = if is_repair { &mut repair_room } else { &mut room };
         match arrival(root) {
             Some(_) => {}
-            None if *places == 0 => continue,
-            None => *places -= 1,
+            None if *places == 0 && passing.is_none_or(|it| it.1 != root) => continue,
+            None => *places = places.saturating_sub(1),
         }
         budget.spend(now, 1);
         let asked = asked.entry(root).or_insert((now, 0));

@@ -294,6 +294,9 @@ impl Upstream {
         let (stripes, count) =
             (wanted.0, wanted.1.min(held.layout().k().saturating_sub(held.count())));
         if count > 0 {
+            if ask.promise.owed == 0 {
+                ask.queued_at = now;
+            }
             let requests = ask.promise.requests + 1;
             ask.promise = Promise { stripes, owed: count, made_at: now, requests };
             ask.was_useful = false;
@@ -333,7 +336,9 @@ impl Upstream {
 
     /// Puts a block behind all others, since a source sends them in the order of asking.
     pub fn put_last(&mut self, cx: &Cx, root: Root, held: &Verified) {
-        self.stop(cx, root).into_iter().for_each(|ask| self.asks.open(ask));
+        if let Some(ask) = self.stop(cx, root) {
+            self.asks.open(Ask { queued_at: cx.now, ..ask });
+        }
         self.repeat(root, held);
     }
 

@@ -100,3 +100,40 @@ fn an_old_block_passes_those_that_were_asked_for_later_and_offered_sooner() {
     let followed = pick!(rig.heard, (0, Message::Follow(id, _)) => id.root);
     assert_eq!(followed[1..], [1, 2, 0, 1, 2].map(|nth| headers[nth].id().root));
 }
+
+#[test]
+fn an_old_block_needs_no_free_place_to_pass_one_that_was_asked_for_later() {
+    let (mut rig, later) = (Rig::new(), Sample::new(SLOT - 19, 256));
+    let earlier = header(SLOT - 20);
+    // The first root is not known yet when the second takes the last place.
+    rig.handle(News::Fetch(earlier.id().root, rig.now + ms(60_000)));
+    rig.request(later.header, ms(60_000));
+    rig.announce(0, ALIAS, later.header);
+    for slot in SLOT..SLOT + 8 {
+        rig.handle(News::Slot(slot));
+        rig.announce(0, slot as Alias, header(slot));
+    }
+    rig.give_chunks(0, &later, 0..1);
+    rig.request(earlier, ms(60_000));
+    for index in 1..6 {
+        rig.give_chunks(0, &later, index..index + 1);
+        rig.run(ms(100));
+    }
+    assert!(rig.heard.contains(&(0, Message::WatchRoot(earlier.id().root))));
+}
+
+#[test]
+fn an_old_block_passes_one_that_was_asked_for_later_and_has_begun() {
+    let (mut rig, later) = (Rig::new(), Sample::new(SLOT - 19, 256));
+    let earlier = header(SLOT - 20);
+    rig.request(earlier, ms(60_000));
+    rig.request(later.header, ms(60_000));
+    rig.announce(0, ALIAS, later.header);
+    rig.announce(0, ALIAS + 1, earlier);
+    for index in 0..26 {
+        rig.give_chunks(0, &later, index..index + 1);
+        rig.run(ms(100));
+    }
+    let stopped = pick!(rig.heard, (0, Message::Stop(id)) => id.root);
+    assert_eq!(stopped, [later.header.id().root]);
+}
