@@ -67,6 +67,8 @@ const SLOW_SHARE: f64 = 0.1;
 /// A third of liars can make the pace seem as low as they like, but it is taken to be at least this
 /// share of the mean uplink.
 const MIN_PACE: f64 = 0.2;
+/// Uplinks are lopsided if one is this many times the median.
+const LOPSIDED: f64 = 16.0;
 
 /// The facts about a network that costs depend on.
 #[derive(Clone, Copy)]
@@ -85,6 +87,8 @@ pub(crate) struct CostModel {
     pub slow_downlink: Option<f64>,
     /// The most that the pace can be, however fast the downlinks are that are not known.
     pub max_pace: f64,
+    /// True if some member claims far more uplink than most have. A lane with no such member can then be far slower than the network.
+    pub is_lopsided: bool,
 }
 
 impl CostModel {
@@ -102,7 +106,9 @@ impl CostModel {
             downlinks.push(f64::from(load.downlink_kb_per_s) * 1e3);
         }
         let mut uplinks = Vec::from_iter(claims.iter().map(|&(claim, _)| claim));
-        let max_uplink = MAX_CLAIM * quantile(&mut uplinks, 0.5).max(quantile(&mut downlinks, 0.5));
+        let median_uplink = quantile(&mut uplinks, 0.5);
+        let max_uplink = MAX_CLAIM * median_uplink.max(quantile(&mut downlinks, 0.5));
+        let is_lopsided = uplinks.iter().any(|&uplink| uplink > LOPSIDED * median_uplink);
         let count = uplinks.len() as f64;
         let capped = uplinks.iter().map(|uplink| uplink.min(max_uplink)).sum::<f64>() / count;
         // A downlink that is not yet known is given as zero. Until most are known, it may be any.
@@ -120,7 +126,16 @@ impl CostModel {
         downlinks.resize(uplinks.len(), f64::INFINITY);
         let max_pace =
             bounded(quantile(&mut downlinks, SLOW_SHARE), MIN_PACE * capped, mean_uplink);
-        Self { tuning, max_uplink, doublings, mean_uplink, pace, slow_downlink, max_pace }
+        Self {
+            tuning,
+            max_uplink,
+            doublings,
+            mean_uplink,
+            pace,
+            slow_downlink,
+            max_pace,
+            is_lopsided,
+        }
     }
 
     /// The pace, or the most that it can be while too few downlinks are known to say. Under load only the slow ones

@@ -63,6 +63,8 @@ impl Transfers {
     /// they will bring it in time or nothing could be much faster.
     pub fn review_overdue(&mut self, cx: &mut Cx, is_overdue: impl Fn(Root) -> bool, env: &Env) {
         let downlink = env.peers.capacity.downlink();
+        let stranded = self.memory.iter().filter(|it| self.is_stranded(cx.now, it, env));
+        let stranded = Vec::from_iter(stranded.map(Transfer::alias));
         for transfer in self.memory.iter_mut().filter(|t| t.label().is_block()) {
             let has_had_time =
                 !transfer.is_live() || transfer.age(cx.now) >= OVERDUE + transfer.lag();
@@ -77,11 +79,24 @@ impl Transfers {
             };
             let has_had_time = has_had_time
                 && (transfer.is_overdue() || cx.now - transfer.inflow_queued_at() > turn);
-            let is_overdue = has_had_time && is_overdue(transfer.id().root);
+            let is_stranded = stranded.contains(&transfer.alias());
+            let is_overdue = (has_had_time || is_stranded) && is_overdue(transfer.id().root);
             let inflow = transfer.inflow();
             let least = (inflow.missing / TIME_LEFT_S).min(LEAST_RATE.max(downlink / 2.0));
-            transfer.set_overdue(cx, is_overdue, inflow.rate < least);
+            transfer.set_overdue(cx, is_overdue, is_stranded || inflow.rate < least);
         }
+    }
+
+    /// True if a live block is very late on an idle downlink, while some uplinks are far faster than most. It then waits in
+    /// the thin uplinks of its lanes, as the blocks before it do. Waiting for its turn would leave the fast ones unused.
+    pub(super) fn is_stranded(&self, now: Time, transfer: &Transfer, env: &Env) -> bool {
+        let is_lopsided = |epoch: &_| env.overlays.of(epoch).contacts().cost().is_lopsided;
+        self.budget.is_idle()
+            && transfer.is_live()
+            && transfer.label().is_block()
+            && transfer.fetcher().is_some()
+            && transfer.age(now) >= millis(self.tuning.downlink.stranded_ms)
+            && transfer.epoch().is_some_and(|it| is_lopsided(it))
     }
 
     /// Whether one more overdue block could be fetched without slowing those under way.

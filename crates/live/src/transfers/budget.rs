@@ -99,7 +99,12 @@ impl Budget {
         self.arriving > BUSY_SHARE * self.rates.link
     }
 
-    /// True if they also queue in front of it. More requests could then only wait, and hold up the next live block.
+    /// True if they take little of it, and meet no queue.
+    pub fn is_idle(&self) -> bool {
+        !self.rates.has_queue && self.arriving < IDLE_SHARE * self.rates.link
+    }
+
+    /// True if they take most of it, and also queue in front of it. More requests could then only wait, and hold up the next live block.
     pub fn is_full(&self) -> bool {
         self.rates.has_queue && self.is_busy()
     }

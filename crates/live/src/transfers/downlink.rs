@@ -49,6 +49,8 @@ tunable! {
     usual_share = 0.25;
     /// A block is queued while those before it take this share of the slowest link.
     queued_share = 0.5;
+    /// A live block can be [stranded](Transfers::is_stranded) from this age on. Its proposer's cap has ended by then, and no lower age was quicker.
+    stranded_ms = 6000.0;
 }
 
 /// A share for what was asked for ends after this long, unless a tick renews it.
@@ -182,6 +184,9 @@ impl Transfers {
         let tunings = (self.tuning.horizon, self.tuning.scheduler);
         for alias in self.horizon.review(cx, &self.memory, order, tunings, env) {
             held_up.insert(alias.into());
+        }
+        for transfer in self.memory.iter().filter(|it| self.is_stranded(now, it, env)) {
+            held_up.remove(transfer.alias().into());
         }
         let spare = self.spare_share(now, env);
         let (is_paused, spare) = (spare.is_none(), spare.unwrap_or(0.0));

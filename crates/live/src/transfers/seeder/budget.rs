@@ -306,6 +306,7 @@ mod tests {
             mean_uplink: PACE,
             pace: PACE,
             max_pace: PACE,
+            is_lopsided: false,
             slow_downlink,
         }
     }
