@@ -1,10 +1,13 @@
 //! More load than links carry, and catching up under load. The links are thin, so that the runs are short.
 
+use std::sync::LazyLock;
+
 use swell_lab::check::check;
 use swell_lab::history::Event;
 use swell_lab::plan::{Overrides, Plan};
 use swell_lab::scenario::Scenario;
 use swell_lab::sim::Simulation;
+use swell_lab::summary::Summary;
 
 use crate::harness::{Outcome, run};
 
@@ -162,6 +165,13 @@ fn a_colluding_third_neither_builds_a_backlog_nor_lowers_the_advice() {
     assert!(history.run.plan.blocks == plan.blocks, "a block was cut");
 }
 
+/// The figures of a run in which validators share work, whatever promises it breaks.
+fn summary_of(text: &str) -> Summary {
+    let plan = Plan::resolve(&Scenario::parse(text).unwrap(), Overrides::default()).unwrap();
+    let history = Simulation::new(plan).exact(false).run();
+    Summary::of(&history, &check(&history))
+}
+
 #[test]
 fn nodes_that_are_short_of_cpu_fall_behind_unless_the_chain_heeds_their_advice() {
     let last_third_s = |cpu: &str, heeds: bool| {
@@ -172,13 +182,59 @@ fn nodes_that_are_short_of_cpu_fall_behind_unless_the_chain_heeds_their_advice()
              node = {{ slot_s = 0.4{cpu} }}
              blocks = {{ count = 15, size_mb = 2, proposers_per_slot = 3, heed_advice = {heeds} }}"
         );
-        let plan = Plan::resolve(&Scenario::parse(&text).unwrap(), Overrides::default()).unwrap();
-        let history = Simulation::new(plan).exact(false).run();
-        let summary = swell_lab::summary::Summary::of(&history, &check(&history));
-        summary.p99_by_third_s[2].unwrap_or(f64::INFINITY)
+        summary_of(&text).p99_by_third_s[2].unwrap_or(f64::INFINITY)
     };
     let short = ", cpu = { cores = 0.15 }";
     let [free, heedless, heeding] =
         [("", false), (short, false), (short, true)].map(|(cpu, heeds)| last_third_s(cpu, heeds));
     assert!(free < 0.7 && heedless > 2.0 && heeding < 1.2, "{free}, {heedless}, {heeding} s");
+}
+
+#[test]
+#[should_panic(expected = "the advice is too low")]
+fn known_issue_the_advice_on_full_cores_is_three_fifths_of_what_they_carry() {
+    const CARRIED_MB: f64 = 0.9;
+    let [carried, advised] = [(CARRIED_MB, false), (2.0, true)].map(|(size_mb, heeds)| {
+        summary_of(&format!(
+            "warm_up_s = 7
+             tail_s = 4
+             validators = {{ count = 6, classes = [{{ name = 'all', mbps = 400 }}] }}
+             network = {{ regions = 'world' }}
+             node = {{ slot_s = 0.4, cpu = {{ cores = 0.15 }} }}
+             blocks = {{ count = 20, size_mb = {size_mb}, proposers_per_slot = 3, heed_advice = {heeds} }}"
+        ))
+    });
+    assert!(carried.p99_by_third_s[2].is_some_and(|it| it < 1.0), "the cores carry less");
+    let advised_mb = advised.per_block.last().unwrap().size_bytes as f64 / 1e6;
+    assert!(advised_mb >= 0.6 * CARRIED_MB, "the advice is too low: {advised_mb} MB");
+}
+
+/// The longest wait for a block, in seconds, where a few data centres have nearly all upload, and a fifth of all
+/// validators claim a hundred times their uplinks and send nothing. Two tests share this run.
+static SLOWEST_AMONG_BOASTERS_S: LazyLock<f64> = LazyLock::new(|| {
+    let honest = include_str!("../../../../scenarios/links/uplinks-that-must-be-earned.toml");
+    let honest = honest.replace("tail_s = 8", "tail_s = 14");
+    let summary = summary_of(&format!(
+        "seed = 2
+         adversaries = [{{ who.share = 0.2, tactics = [
+             {{ do = 'withhold' }},
+             {{ do.lie = {{ field = 'uplink-kb-per-s', times = 100 }} }},
+             {{ do.lie = {{ field = 'lane-kb-per-s', times = 100 }} }},
+         ] }}]
+         {honest}"
+    ));
+    summary.per_block.iter().map(|it| it.p99_s.unwrap_or(f64::INFINITY)).fold(0.0, f64::max)
+});
+
+#[test]
+#[ignore = "long: .ci/run runs it"]
+fn blocks_do_not_wait_in_thin_uplinks_beside_idle_fast_ones() {
+    assert!(*SLOWEST_AMONG_BOASTERS_S < 14.0, "{} s", *SLOWEST_AMONG_BOASTERS_S);
+}
+
+#[test]
+#[ignore = "long: .ci/run runs it"]
+#[should_panic(expected = "the thin uplinks hold blocks up")]
+fn known_issue_boasters_among_thin_uplinks_add_no_delay() {
+    assert!(*SLOWEST_AMONG_BOASTERS_S < 8.0, "the thin uplinks hold blocks up");
 }
