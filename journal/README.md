@@ -19,6 +19,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 
 - [Two hops or three](two-hops-or-three.md), and how many lanes.
 - [Uplinks that are earned](earned-uplinks.md), and sources that stop.
+- [Stranded blocks, starved nodes and a follower's order](stranded-blocks-and-starved-nodes.md).
 - [Chunks and proofs](chunks-and-proofs.md), and [chunk size and bursts](chunk-size-and-bursts.md).
 - [The coding engine and the hash](coding-engine-and-hash.md), and [coding in bands](coding-in-bands.md).
 - [Recipes](recipes.md): not sending what a validator already has. [Blobs](blobs.md): how they travel.

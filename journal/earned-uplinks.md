@@ -26,7 +26,7 @@ with a fifth of them, three seeds had p99s of 1.87, 1.96 and 2.03 before, and 1.
 By the fourth block most of that had gone. Honest nodes alone did worse than that under the old cap.
 
 **Earning prevents a collapse, and is far from the floor.** In its scenario the homes have 3 Mbps and have not measured their downlinks when blocks begin, so the first cap is only 12 Mbps.
-Blocks recover to 1.4 to 2.7 s by the eighth. With boasters that also withhold, one of two seeds still collapsed. We think that the rest is the proposer's even spread of seeds,
+Blocks recover to 1.4 to 2.7 s by the eighth. With boasters that also withhold, one of two seeds still collapsed, [though no block was lost](stranded-blocks-and-starved-nodes.md). We think that the rest is the proposer's even spread of seeds,
 which has homes copy to their lanes, and lanes that have no data centre.
 
 ## What did not work
