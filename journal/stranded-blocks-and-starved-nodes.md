@@ -12,10 +12,10 @@ A traced home got 150 to 1,000 chunks a second, on a downlink that carries 4,300
 **The mend.** A live block is *stranded* at 6 s if the downlink is under 40% used and some contact claims 16 times the median uplink. It then leaves its lanes, and waits for no earlier block.
 The last condition keeps the rule out of overloads among equal links, where requests by name only lengthen the queues. A liar can meet it, but not the other two.
 
-| the slowest pair, in simulated seconds | seed 2 | seed 4 | other seeds |
+| the slowest pair, in simulated seconds | seed 2 | seed 4 | seeds 3 and 5 |
 |---|--:|--:|--:|
-| d85caf12 | 19.6 | 16.8 | BEFORE |
-| stranded at 6 s | 11.0 | 12.1 | AFTER |
+| d85caf12 | 19.6 | 16.8 | 14.7, 25.1 |
+| stranded at 6 s | 11.0 | 12.1 | 8.1, 12.8 |
 | stranded at 4.5 s; at 3 s | 12.4; 11.3 | 11.7; 11.7 | |
 | at 6 s, and only whole holders with fast uplinks are asked | 11.9 | 14.3 | |
 
@@ -36,7 +36,7 @@ A node is starved for 1.5 s after its network thread has wanted half a core, or 
 
 **Such readings are not ignored altogether.** A host that is always busy would then never learn that its link has slowed. If only the peers are starved, the node cannot know, and a settled cut lasts until the next routine probe.
 
-`test_a_scarce_resource_under_faults` on one core, with seed 8131 that had stalled: CPURUNS
+`test_a_scarce_resource_under_faults` on one core passed four runs of four: twice with the seed 8131 that had stalled, and with 8132 and 8133. The unmended build was not run beside it, and the host had been busier then, so the test stays marked as open.
 
 ## A follower's backlog
 
