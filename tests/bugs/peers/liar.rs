@@ -1410,6 +1410,8 @@ fn fuzz(g: &mut Gang, a: &[String]) {
                 4 => s.max_block_bytes = num(),
                 _ => {}
             }
+            // The last setup that was heard may be another liar's, which has grown already.
+            s.sets.0.truncate(MAX_LISTED_SETS);
             s
         };
         let testimony = |subject, nonce| {
@@ -1811,7 +1813,7 @@ fn fuzz(g: &mut Gang, a: &[String]) {
                     }),
                     47 => control(any![
                         Signing::Ask { nonce: [0; 16] },
-                        Signing::Relay { nonce: [0; 16], witnesses: List(keys.clone()) },
+                        Signing::Relay { nonce: [0; 16], witnesses: List(keys[..keys.len().min(MAX_RELAYED)].to_vec()) },
                         Signing::AskFor { nonce: [0; 16], subject: some_key() }
                     ]),
                     48 => {
