@@ -49,6 +49,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [One view, one search, one rule for answers](view-and-search.md).
 - [A negative answer is about this node](answers-about-this-node.md): why denials were given up, and what catching up still needs.
 - [Every answer is decided in the core](answers-in-the-core.md), with readiness and its reasons.
+- [Two waits for readiness that stay](readiness-that-waits.md): a slow receiver's restart, and a lister that goes.
 - [Model checking](model-checking.md) of custody and signing, and what it found.
 - [Losses that remain](losses-that-remain.md), [answers that remain wrong](answers-that-remain-wrong.md), [catching up under load](catching-up-under-load.md), and [judging every answer](judging-every-answer.md).
 - [Grants of a key](grants.md), [the key's own word](the-keys-own-word.md), and [backlogs under load](backlogs-under-load.md).

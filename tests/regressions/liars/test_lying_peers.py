@@ -174,6 +174,25 @@ def test_a_lying_upstream_does_not_keep_a_follower_from_its_honest_one(network, 
     assert happens(lambda: all(map(follower.custody, roots)), 120, pause=1)
 
 
+@pytest.mark.open
+def test_a_liar_that_lists_blocks_and_goes_does_not_delay_a_followers_readiness(
+    network, liar, trigger
+):
+    """A header whose block nobody has may cost a start 12 s."""
+    net = network(4, "--slot-ms", 200, "--retained-slots", 1000, schedule=[1, 1, 1, 0, 2, 3])
+    follower, lying = net.add_follower([net[0], net[3]]), beside_a_liar(net, liar, 170)
+    lying.tell("lists_to", "follower")
+    net.wait_ready(net[:3]).wait_for_slot(6)
+    root = publish(net[1], block(1000))
+    lying.tell("list", "junk", 5, 1)
+    follower.start()
+    until(lambda: follower.custody(root), 30, "the follower lacks the honest block")
+    until(lambda: (follower.slot_blocks(5).json or {}).get("blocks"), 10, "the liar lists nothing")
+    if trigger:
+        lying.kill()
+    assert happens(follower.is_ready, 30), follower.readiness()
+
+
 @pytest.mark.bug("C47")
 def test_headers_for_the_last_slot_keep_no_follower_unready(network, liar, trigger):
     net = network(4, "--slot-ms", 200, schedule=[1, 1, 1, 0, 2, 3])
