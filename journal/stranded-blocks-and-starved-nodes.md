@@ -56,7 +56,8 @@ After a cut of 30 s at half load, old blocks come at one in 1.7 to 2 s, which th
 
 The two changes were not run apart. `test_a_followers_backlog_comes_…` failed its one run on d85caf12, and passed five of five after.
 
-**A restarted validator's backlog is not mended.** Its test failed once in those six runs: one block took 35 s, where 25 are allowed. Nothing was changed for it, and the run was not traced.
+**A restarted validator's backlog is not mended.** Its test failed once in those six runs: 17 of about 42 missed blocks had not come when they expired or the run ended.
+The first seven came in 6 to 18 s. The link's spare rate then went to the last fifteen, which had still been live at the restart, and the blocks between waited. Why they did not pass was not traced, and nothing was changed for it.
 
 ## A short outage spends the cap
 
