@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""Says whether a soak stayed flat: memory, descriptors, disk and p99, for each hundred slots.
+"""Says whether a soak stayed flat: memory, descriptors, disk, CPU and p99, for each window of slots.
 
     bench/soak.py runs/soak --swell target/release/swell     # runs scenarios/soak.toml first: 12 minutes
     bench/soak.py runs/soak                                  # reads a run that has ended
+    bench/soak.py runs/fast --swell target/release/swell --scenario scenarios/soak-fast.toml --window 1000
 
 A restart hides a leak, so footprints are those of the nodes that ran from start to end. So are the
 followers' times. The exit status is 1 if anything grew, or if the run that it made broke a promise.
@@ -20,8 +21,8 @@ from statistics import mean
 
 SCENARIO = Path(__file__).resolve().parent.parent / "scenarios/soak.toml"
 WINDOW_SLOTS = 100
-# Custody is still filling until a little after slot 100, so comparisons start from here.
-SETTLED_SLOT = 200
+# Custody is still filling until a little after slot 100, so comparisons leave out the first windows.
+SETTLING_WINDOWS = 2
 
 
 def p99(times):
@@ -34,13 +35,14 @@ COLUMNS = {
     "largest RSS, MB": ("rss_mb", max, 1.1),
     "open files": ("open_files", mean, 1.1),
     "disk, MB": ("disk_mb", mean, 1.1),
+    "CPU, ms a slot": ("cpu_ms", mean, 1.25),
     "p50, s": ("times", lambda times: sorted(times)[len(times) // 2], None),
     "p99, s": ("times", p99, 1.25),
     "worst, s": ("times", max, None),
 }
 
 
-def samples(run):
+def samples(run, window_slots):
     """For validators and for followers, what was measured in each window."""
     plan = json.loads((run / "run.json").read_text())["plan"]
     records = [json.loads(line) for path in run.glob("history-*.jsonl") for line in path.open()]
@@ -49,11 +51,11 @@ def samples(run):
     kinds = defaultdict(lambda: defaultdict(lambda: defaultdict(list)))
 
     def window(node, slot):
-        return kinds["followers" if node in followers else "validators"][slot // WINDOW_SLOTS]
+        return kinds["followers" if node in followers else "validators"][slot // window_slots]
 
     for pair in csv.DictReader((run / "pairs.csv").open()):
         window(None, int(pair["slot"]))["times"].append(float(pair["latency_s"]))
-    began, blocks, came = {}, {}, {}
+    began, blocks, came, slots = {}, {}, {}, {}
     for r in sorted(records, key=lambda r: r["t_s"]):
         if r["event"] == "pub_start":
             began[r["block"]] = r["t_s"]
@@ -61,7 +63,10 @@ def samples(run):
             blocks[r["root"]] = r["block"]
         elif r["event"] == "get_end" and "available" in r["answer"]:
             came.setdefault((r["node"], r["root"]), r["t_s"])
+        elif r["event"] == "usage" and r["node"] in slots:
+            window(r["node"], slots[r["node"]])["cpu_ms"].append(r["cpu_ms"])
         elif r["event"] == "footprint" and r["node"] not in restarted:
+            slots[r["node"]] = r["slot"]
             of = window(r["node"], r["slot"])
             of["rss_mb"].append(r["rss_bytes"] / 1e6)
             of["open_files"].append(r["open_files"])
@@ -73,19 +78,19 @@ def samples(run):
     return kinds
 
 
-def report(kind, windows):
+def report(kind, windows, window_slots):
     """Prints a table, and returns the columns that grew."""
     print(f"\n| {kind}, from slot | pairs | {' | '.join(COLUMNS)} |\n" + "|--:" * (len(COLUMNS) + 2) + "|")
     rows = {}
     for number, window in sorted(windows.items()):
         # The slots before the first block and after the last make a window too small to judge.
-        if len(window["times"]) >= WINDOW_SLOTS and window["rss_mb"]:
+        if len(window["times"]) >= window_slots and window["rss_mb"]:
             row = rows[number] = {name: take(window[of]) for name, (of, take, _) in COLUMNS.items()}
             cells = (f"{value:.{3 if name.endswith(', s') else 1}f}" for name, value in row.items())
-            print(f"| {number * WINDOW_SLOTS} | {len(window['times'])} | {' | '.join(cells)} |")
-    settled = [row for number, row in rows.items() if number * WINDOW_SLOTS >= SETTLED_SLOT]
+            print(f"| {number * window_slots} | {len(window['times'])} | {' | '.join(cells)} |")
+    settled = [row for number, row in rows.items() if number >= SETTLING_WINDOWS]
     if len(settled) < 2:
-        sys.exit(f"\nA run must last {SETTLED_SLOT + 2 * WINDOW_SLOTS} slots to be judged.")
+        sys.exit(f"\nA run must last {(SETTLING_WINDOWS + 2) * window_slots} slots to be judged.")
     first, last = settled[0], settled[-1]
     limits = {name: most for name, (_, _, most) in COLUMNS.items() if most}
     return [f"{kind}' {name}" for name, most in limits.items() if not last[name] / first[name] <= most]
@@ -95,11 +100,14 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("run", type=Path, help="the run's directory")
     parser.add_argument("--swell", help="make the run with this program; further options go to its testnet")
+    parser.add_argument("--scenario", type=Path, default=SCENARIO, help="the scenario to run")
+    parser.add_argument("--window", type=int, default=WINDOW_SLOTS, help="the slots in each row")
     args, options = parser.parse_known_args()
     if options and not args.swell:
         parser.error(f"{options[0]} needs --swell")
-    broke = args.swell and subprocess.call([args.swell, "testnet", SCENARIO, "--out", args.run, *options])
-    grown = [name for kind, windows in samples(args.run).items() for name in report(kind, windows)]
+    broke = args.swell and subprocess.call([args.swell, "testnet", args.scenario, "--out", args.run, *options])
+    kinds = samples(args.run, args.window).items()
+    grown = [name for kind, windows in kinds for name in report(kind, windows, args.window)]
     print(f"\nGrew: {'; '.join(grown)}." if grown else "\nFlat.")
     return bool(grown or broke)
 
