@@ -268,6 +268,11 @@ impl Places {
         Some(Newcomer { key, address, welcome })
     }
 
+    /// Whether the network is public.
+    pub fn is_public(&self) -> bool {
+        self.is_public
+    }
+
     /// Whether some are for keys that the operator has not named.
     pub fn are_open(&self) -> bool {
         self.own.iter().any(|place| matches!(place, Place::Open(_)))

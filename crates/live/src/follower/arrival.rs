@@ -136,10 +136,15 @@ impl Arrival {
             0 => promise.made_at.max(self.under_way_at),
             _ => promise.made_at + source.rtt().unwrap_or_default(),
         };
-        let at_pace = promise.owed.min((source.pace(now) * horizon_s) as u32);
+        // In a stream of blocks a relay always has a pace, even if its own sources have left it short of this one.
+        let passed_at = source.asks.get(self.id.root).and_then(|ask| ask.passed_at);
+        let may_be_short = self.reason.is_live() && !source.is_validator && !is_queued;
+        let is_passed = may_be_short && passed_at.is_some_and(|at| now - at > GRACE);
+        let pace = if is_passed { 0.0 } else { source.pace(now) };
+        let at_pace = promise.owed.min((pace * horizon_s) as u32);
         let count = if now < due_at + grace { promise.owed } else { at_pace };
         // What a source sends late would come twice, if others were asked for the same stripes.
-        let is_busy = promise.owed > 0 && now - source.served_at() < STALLED;
+        let is_busy = promise.owed > 0 && !is_passed && now - source.served_at() < STALLED;
         let has_begun = source.asks.get(self.id.root).is_some_and(|ask| ask.served > 0);
         let is_coming = count > 0 || (is_busy && (has_begun || now - self.began_at > STALLED));
         let stripes = if is_coming { promise.stripes } else { Stripes::NONE };

@@ -53,6 +53,8 @@ pub(crate) struct Ask {
     /// How many chunks have come, and whether any since the promise was new.
     pub served: u32,
     pub was_useful: bool,
+    /// Since when the source has sent only later blocks. It sends live ones in order, so it has no more of this one.
+    pub passed_at: Option<Time>,
     /// Its chunks that have overtaken their proofs.
     pub waiting: Vec<Piece>,
     /// The segments of a small block, by their offsets.
@@ -71,6 +73,7 @@ impl Ask {
             queued_at: promise.made_at,
             served: 0,
             was_useful: false,
+            passed_at: None,
             waiting,
             segments,
         }
@@ -121,6 +124,14 @@ impl Asks {
 
     pub fn by_alias(&mut self, alias: Alias) -> Option<&mut Ask> {
         self.open.iter_mut().find(|ask| ask.alias == Some(alias))
+    }
+
+    /// A chunk of this open block has come.
+    pub fn on_chunk(&mut self, now: Time, root: Root) {
+        let position = self.roots().position(|it| it == root).unwrap_or(0);
+        let (earlier, others) = self.open.split_at_mut(position);
+        earlier.iter_mut().for_each(|ask| _ = ask.passed_at.get_or_insert(now));
+        others.iter_mut().for_each(|ask| ask.passed_at = None);
     }
 
     pub fn open(&mut self, ask: Ask) {

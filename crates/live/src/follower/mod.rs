@@ -364,8 +364,9 @@ impl Follower {
             (_, PieceId::Chunk(_)) => {
                 ask.promise.owed = ask.promise.owed.saturating_sub(1);
                 ask.served = ask.served.saturating_add(1);
+                ask.was_useful |= checked == Checked::New;
+                asks.on_chunk(cx.now, root);
                 if checked == Checked::New {
-                    ask.was_useful = true;
                     arrival.on_gain(cx.now);
                     let received_bytes = cx.counters.received_bytes.total();
                     cx.records.on_chunk(cx.now, arrival.id, (from, None), 1, received_bytes);

@@ -263,7 +263,10 @@ impl Scout {
             costs.swap_remove(tap);
             self.on_dial(cx, key, address);
             if address.is_none() {
-                self.roots.add(cx, ROOTS);
+                // Without an offer it gets no referral, so validators are its only way in.
+                let is_outside = sources.iter().all(|it| it.offer().is_none());
+                let most = if is_outside { TRIALS.most } else { ROOTS.most };
+                self.roots.add(cx, Backoff { most, ..ROOTS });
             }
             chosen.push((key, address));
         }

@@ -126,7 +126,7 @@ impl<'a> Subscriptions<'a> {
     fn ask_for_small_blocks(&mut self, mark: Mark) {
         let mut used =
             Vec::from_iter(self.sources.iter().filter(|it| it.is_live() && self.is_used(it)));
-        used.sort_by_key(|it| {
+        used.sort_by_cached_key(|it| {
             let share = self.working[it.peer.index()];
             // Leaves that all began at one stripe would load only its tree.
             let stripe =

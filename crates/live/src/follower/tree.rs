@@ -84,8 +84,9 @@ impl Tree {
 
     /// The taps that are in use, each with its stripe.
     fn in_use(&self) -> impl Iterator<Item = (usize, u8)> + use<> {
-        let second = if let Role::Relay { stripe } = self.role { Some(stripe) } else { None };
-        Stripes::ALL.iter().chain(second).enumerate()
+        let (count, second) =
+            if let Role::Relay { stripe } = self.role { (TAPS, stripe) } else { (TAPS - 1, 0) };
+        (0..count).map(move |tap| (tap, if tap == TAPS - 1 { second } else { tap as u8 }))
     }
 
     fn is_whole(&self, stripe: u8) -> bool {
@@ -155,13 +156,18 @@ impl Tree {
         u32::from(taken) + if is_seated { 0 } else { more.seats() }
     }
 
+    /// A source's offer and round trip, if this stripe can come from there at all.
+    fn terms<'a>(&self, stripe: u8, source: &'a Upstream) -> Option<(&'a Offer, Duration)> {
+        let offer = source.offer().filter(|it| it.stripes.has(stripe))?;
+        let marks = &offer.path.marks.0;
+        let is_too_long = self.is_whole(stripe) && marks.len() >= MAX_PATH;
+        Some((offer, source.rtt()?)).filter(|_| !marks.contains(&self.mark) && !is_too_long)
+    }
+
     /// What a tap costs at a source, if it can be there at all.
     fn cost(&self, at: (usize, u8), source: &Upstream, sources: &[Upstream]) -> Option<f64> {
-        let (offer, (tap, stripe)) = (source.offer().filter(|it| it.stripes.has(at.1))?, at);
+        let ((offer, rtt), (tap, stripe)) = (self.terms(at.1, source)?, at);
         let Path { marks: List(marks), delay_ms, queue_ms: before_ms } = &offer.path;
-        if marks.contains(&self.mark) || (self.is_whole(stripe) && marks.len() >= MAX_PATH) {
-            return None;
-        }
         let twin = self.in_use().find(|&other| other.1 == stripe && other.0 != tap);
         let twin = twin.and_then(|it| sources[self.taps[it.0].seat?.peer.index()].offer());
         let shares_root = twin.is_some_and(|it| it.path.marks.0.first() == marks.first());
@@ -169,7 +175,7 @@ impl Tree {
             (self.seated(source.peer) | self.asked(source.peer)).stripes() - Stripes::only(stripe);
         Some(
             f64::from(*delay_ms)
-                + source.rtt()?.as_secs_f64() * 500.0
+                + rtt.as_secs_f64() * 500.0
                 + queue_ms(offer, self.load(at, source, offer)).max((*before_ms).into())
                 + penalty_ms(source.misses)
                 + CROWDING_MS * f64::from(others.len().pow(2))
@@ -267,7 +273,7 @@ impl Tree {
             }
             let is_lost = |seat: Seat| {
                 answer(seat, sources) == Some(false)
-                    || self.cost((tap, stripe), &sources[seat.peer.index()], sources).is_none()
+                    || self.terms(stripe, &sources[seat.peer.index()]).is_none()
             };
             if self.taps[tap].seat.is_some_and(is_lost) {
                 self.taps[tap].seat = None;

@@ -26,6 +26,9 @@ const NEWS: (u32, Duration) = (6, Duration::from_millis(750));
 const IDLE_NEWS: Duration = Duration::from_secs(8);
 /// A [brief](Welcome::Brief) visit lasts this long: time for an offer, a subscription and referrals.
 const VISIT: Duration = Duration::from_secs(2);
+/// With so many visitors, others are probably being turned away. A visit then lasts only this long, which is the longest round
+/// trip and the visitor's next housekeeping.
+pub(super) const RUSH: (usize, Duration) = (16, Duration::from_millis(600));
 
 /// What this node has to pass on.
 #[derive(Clone, Default)]
@@ -298,7 +301,10 @@ impl Seats {
 
     /// Ends a brief visit that is over, and gives the stranger that must go: the visitor, unless it has found a seat.
     pub fn end_visit(&mut self, now: Time) -> Option<FollowerId> {
-        let is_over = |it: &Claim| it.welcome() == Welcome::Brief && now - it.since >= VISIT;
+        let is_visitor = |it: &Claim| it.welcome() == Welcome::Brief;
+        let is_rush = self.claims.values().filter(|it| is_visitor(it)).count() >= RUSH.0;
+        let visit = if is_rush { RUSH.1 } else { VISIT };
+        let is_over = |it: &Claim| is_visitor(it) && now - it.since >= visit;
         let (&visitor, claim) = self.claims.iter_mut().find(|(_, claim)| is_over(claim))?;
         claim.newcomer.iter_mut().for_each(|it| it.welcome = Welcome::Open);
         let seatless =

@@ -416,6 +416,17 @@ fn a_brief_visitor_must_go_unless_it_has_found_a_seat() {
 }
 
 #[test]
+fn visits_are_shorter_while_many_wait() {
+    let (mut bench, (many, visit)) = (Bench::new(Stripes::only(3), false), seats::RUSH);
+    let visitor = ([10, 0, 0, 1], Welcome::Brief);
+    (1..many as u16).for_each(|id| bench.join(id, visitor, 4, false));
+    assert_eq!(bench.seats.end_visit(START + visit + ms(100)), None);
+    bench.join(0, visitor, 4, false);
+    assert_eq!(bench.seats.end_visit(START + visit), None);
+    assert!(bench.seats.end_visit(START + visit + ms(100)).is_some());
+}
+
+#[test]
 fn the_operators_ceiling_bounds_all_that_followers_get() {
     let (block, mut world) = (Sample::new(SLOT, 1024), World::new(4));
     let (held, record) = (holding(&block, 0..2048), world.know(block.header));

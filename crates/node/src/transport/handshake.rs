@@ -182,11 +182,17 @@ impl Transport {
         };
         let (Some(peer), Some(packet_bytes)) = (peer, session.packet_bytes()) else {
             self.wire.counters().dropped.stranger += 1;
-            self.warn(now, remote, complaint);
+            if !(was_accepted && self.is_refusal_routine(kind)) {
+                self.warn(now, remote, complaint);
+            }
             return self.lose(now, handle, STRANGER);
         };
         if was_accepted && !self.allowance(peer).spend_connection(now.time) {
-            return self.cut_off(now, handle);
+            // In a rush, many strangers have had this place, and none of them has dialled too often.
+            return match self.is_refusal_routine(kind) {
+                true => self.lose(now, handle, STRANGER),
+                false => self.cut_off(now, handle),
+            };
         }
 
         let old = self.by_peer.get(&peer).and_then(|old| self.sessions[old.0].as_ref());
@@ -266,6 +272,7 @@ impl Transport {
             );
         } else if let ConnectionError::ApplicationClosed(close) = error
             && close.error_code == STRANGER.into()
+            && !self.is_refusal_routine(self.settings.kind)
         {
             self.warn(
                 now,
@@ -276,6 +283,11 @@ impl Transport {
         } else {
             tracing::debug!(%remote, %error, "a connection ended");
         }
+    }
+
+    /// In a public network, full nodes turn followers away all the time, and those find other sources.
+    fn is_refusal_routine(&self, dialler: Kind) -> bool {
+        dialler == Kind::Follower && self.places.is_public()
     }
 
     fn warn(&mut self, now: Now, remote: SocketAddr, complaint: &str) {

@@ -93,6 +93,27 @@ fn the_stripes_of_a_source_that_withholds_are_asked_of_those_that_have_delivered
 }
 
 #[test]
+fn a_relay_that_has_gone_on_to_a_later_block_is_not_waited_for() {
+    let mut rig = Rig::of(config(PeerId(99)), [11, 12, 50]);
+    let (block, later) = (Sample::new(SLOT, 32), Sample::new(SLOT + 1, 256));
+    let pushed = [0, 1, 2].map(|from| rig.push(from, &block));
+    rig.announce(2, ALIAS + 1, later.header);
+    let give_later = |rig: &mut Rig, chunks: std::ops::Range<u16>| {
+        for index in chunks {
+            let group = later.layout().group_of(index.into()) as u16;
+            for id in [PieceId::Proof(group), PieceId::Chunk(index)] {
+                rig.give(2, Piece { alias: ALIAS + 1, ..later.piece(id, Hop::Relay) });
+            }
+        }
+    };
+    give_later(&mut rig, 0..30);
+    (0..2).for_each(|from| rig.give_each(from, &block, &pushed[from]));
+    give_later(&mut rig, 30..80);
+    let asked = pick!(rig.heard, (to, Message::Follow(id, _)) => (*to, *id));
+    assert!(asked.contains(&(0, block.id())) && asked.contains(&(1, block.id())), "{asked:?}");
+}
+
+#[test]
 fn a_push_of_a_block_that_it_has_is_stopped_and_the_subscription_stands() {
     let (mut rig, block) = (Rig::new(), Sample::new(SLOT, 32));
     rig.push(0, &block);
