@@ -9,6 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use swell_node::{Received, Route, UdpSocket};
 
 use super::in_flight::{Held, InFlight, Pages, Place, Rest};
+use super::nat::Nat;
 use super::{true_link, validator_at};
 use crate::links::{Cap, Downlink, Fate, Packet, Routes, jittered};
 use crate::plan::{Bottleneck, Loss};
@@ -26,6 +27,7 @@ pub struct Inbound {
     board: Arc<Board>,
     paths: Vec<Path>,
     jitter: Duration,
+    nat: Option<Nat>,
     downlink: Downlink<Held>,
     routes: Routes,
     /// The rule of each shared bottleneck. Its queue is on the board.
@@ -83,7 +85,13 @@ impl Delivery {
 }
 
 impl Inbound {
-    pub fn new(socket: UdpSocket, setup: &Setup, index: usize, board: Arc<Board>) -> Self {
+    pub fn new(
+        socket: UdpSocket,
+        setup: &Setup,
+        index: usize,
+        board: Arc<Board>,
+        nat: Option<Nat>,
+    ) -> Self {
         let (plan, stretch) = (&setup.plan, setup.stretch);
         let path = |peer| Path {
             delay: plan.delay(peer, index).mul_f64(stretch),
@@ -105,6 +113,7 @@ impl Inbound {
             stretch,
             paths: (0..plan.validators.len()).map(path).collect(),
             jitter: network.jitter.mul_f64(stretch),
+            nat,
             downlink: Downlink::new(true_link(&board, index, stretch).down_bps, queue, loss),
             board,
             routes: Routes::new(plan),
@@ -124,6 +133,9 @@ impl Inbound {
             else {
                 return;
             };
+            if self.nat.as_ref().is_some_and(|nat| !nat.admits(clock(), sender)) {
+                return;
+            }
             let path = &mut self.paths[sender];
             path.route = burst.route;
             let leg = self.routes.leg(sender, self.index, None);

@@ -21,6 +21,7 @@
 mod bell;
 mod in_flight;
 mod inbound;
+mod nat;
 mod outbound;
 
 use std::io;
@@ -34,6 +35,7 @@ use swell_node::{BufferUse, Burst, Received, Route, SOCKET_BUFFER_BYTES, Socket,
 
 use self::bell::Bell;
 use self::inbound::{Delivery, Inbound};
+use self::nat::Nat;
 use self::outbound::{Outbound, Parcel, Tray};
 use super::board::{Board, Count, monotonic};
 use super::setup::Setup;
@@ -62,6 +64,7 @@ struct Shared {
     /// For each validator, how long after its departure a datagram needs nothing of that receiver.
     leads: Vec<Duration>,
     bell: Option<Bell>,
+    nat: Option<Nat>,
     /// When a datagram is due that the bell has told of. The kernel may hand it over only later.
     expected: Mutex<Duration>,
     outbound: Mutex<Outbound>,
@@ -81,6 +84,7 @@ impl Emulated {
             false => Duration::ZERO,
         };
         let sender = socket.try_clone().expect("a new process has descriptors to spare");
+        let nat = Nat::of(setup, index);
         let shared = Shared {
             index,
             first_port: setup.port(0),
@@ -88,7 +92,8 @@ impl Emulated {
             bell: None,
             expected: Duration::MAX.into(),
             outbound: Outbound::new(setup, index, board.clone()).into(),
-            inbound: Inbound::new(socket, setup, index, board.clone()).into(),
+            inbound: Inbound::new(socket, setup, index, board.clone(), nat.clone()).into(),
+            nat,
             board,
         };
         Self::handle(sender, Arc::new(shared))
@@ -111,6 +116,9 @@ impl Emulated {
         let peer =
             validator_at(burst.route.remote, self.shared.first_port, self.shared.leads.len())
                 .ok_or(io::ErrorKind::HostUnreachable)?;
+        if let Some(nat) = &self.shared.nat {
+            nat.open(clock(), peer);
+        }
         self.use_uplink(|outbound, tray| outbound.send(clock(), peer, burst, tray));
         Ok(())
     }

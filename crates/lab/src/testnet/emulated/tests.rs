@@ -123,6 +123,20 @@ fn a_burst_pays_both_caps_and_the_delay_packet_by_packet() {
 }
 
 #[test]
+fn a_follower_behind_nat_hears_only_those_that_it_has_lately_sent_to() {
+    let mut bed = Bed::changed(13_300, 1, 1.0, |plan| {
+        (plan.validators[2].upstreams, plan.validators[2].behind_nat) = (vec![0], true);
+    });
+    bed.send(0, 0, 2, 1);
+    bed.send(10, 2, 0, 1);
+    bed.send(100, 0, 2, 1);
+    bed.send(100, 1, 2, 1);
+    assert_eq!(bed.deliveries(2, 1), [(122, 0)]);
+    bed.send(31_000, 0, 2, 1);
+    assert_eq!(bed.links[2].due(), None);
+}
+
+#[test]
 fn a_stretch_slows_rates_and_delays_alike() {
     let mut bed = Bed::new(13_010, 1, 2.0);
     bed.send(0, 0, 1, 3);
