@@ -33,7 +33,7 @@ from typing import Any
 
 Entry = dict[str, Any]
 ALONE_PORT_OFFSET = 100
-LEAST_BYTES, MOST_BYTES = 2_000, 1_500_000
+LEAST_BYTES, MOST_BYTES = 100, 1_500_000
 STREAM_PARTS = 8
 BROKEN_OFF = (OSError, http.client.HTTPException, json.JSONDecodeError)
 
