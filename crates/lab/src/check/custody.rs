@@ -18,7 +18,7 @@ pub(super) fn reads(facts: &Facts) -> [Verdict; 3] {
     let mut served = Verdict::new("P5", "an acknowledged chunk is served until it expires");
     let mut survives = Verdict::new("P5a", "also after a kill or a power loss");
     let mut never_bad = Verdict::new("P5b", "a damaged disk never yields a bad chunk");
-    for record in facts.history.records.iter().filter(|record| facts.honest[record.node]) {
+    for record in facts.honest_records() {
         let Event::ChunkRead { root, index, started_s, found } = record.event else { continue };
         let (node, life) = (record.node, &facts.lives[record.node]);
         let example = || {

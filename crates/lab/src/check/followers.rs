@@ -69,7 +69,7 @@ fn answered(facts: &Facts) -> Verdict {
 fn no_custody(facts: &Facts) -> Verdict {
     let mut verdict = Verdict::new("F3", "no follower acknowledges custody");
     let mut has_acknowledged = vec![false; facts.lives.len()];
-    for record in &facts.history.records {
+    for record in facts.honest_records() {
         has_acknowledged[record.node] |= matches!(record.event, Event::CustodyAck { .. });
     }
     for node in facts.plan.followers().filter(|&node| facts.honest[node]) {

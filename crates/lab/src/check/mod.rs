@@ -225,7 +225,7 @@ fn no_poison(facts: &Facts) -> Verdict {
 
 fn no_false_blame(facts: &Facts) -> Verdict {
     let mut verdict = Verdict::new("P6a", "no honest node bans an honest peer");
-    for record in facts.history.records.iter().filter(|record| facts.honest[record.node]) {
+    for record in facts.honest_records() {
         if let Event::Banned { peer, offence } = &record.event {
             verdict.case(facts.honest.get(*peer) != Some(&true), || {
                 format!("validator {} banned {peer} at {:.2} s: {offence}", record.node, record.t_s)

@@ -6,7 +6,7 @@ use crate::history::Event;
 
 pub(super) fn only_in_turn(facts: &Facts) -> Verdict {
     let mut verdict = Verdict::new("Sign", "a node signs only in its turn, and one block for it");
-    for record in facts.history.records.iter().filter(|record| facts.honest[record.node]) {
+    for record in facts.honest_records() {
         let Event::ExtraPublish { block, other_bytes, accepted } = record.event else { continue };
         let is_repeat = record.node == facts.plan.blocks[block].proposer && !other_bytes;
         if !is_repeat {

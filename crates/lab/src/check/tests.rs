@@ -486,6 +486,17 @@ fn parts_from_several_machines_merge_into_the_same_history() {
 }
 
 #[test]
+fn a_run_may_have_more_machines_than_nodes() {
+    let mut script = Script::calm();
+    script.run.parts = script.run.plan.validators.len() + 1;
+    for part in 1..script.run.parts {
+        script.add(END_S, part, Event::End);
+    }
+    let verdicts = check(&History::new(script.run, script.records));
+    assert!(verdicts.complete && !verdicts.broken());
+}
+
+#[test]
 fn a_history_is_refused_if_one_machine_s_clock_fell_back() {
     use crate::history::Recorder;
     let mut script = Script::published("");

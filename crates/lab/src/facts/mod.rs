@@ -305,6 +305,11 @@ impl<'a> Facts<'a> {
         self.roots.iter().filter_map(|(&root, facts)| Some((root, facts.origin?, facts)))
     }
 
+    /// Leaves out the records of liars. A record about a machine has its number, which may be no node's.
+    pub fn honest_records(&self) -> impl Iterator<Item = &'a Record> {
+        self.history.records.iter().filter(|record| self.honest.get(record.node) == Some(&true))
+    }
+
     /// What is known of a block's first root.
     pub fn root_of(&self, block: usize) -> Option<&RootFacts<'a>> {
         self.roots.get(&self.publishes[block].root?)
