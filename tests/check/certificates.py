@@ -17,7 +17,7 @@ def _may_doubt_its_set(history, call):
     """A node trusts a set that has no last slot only once peers have named it to this process.
     They name no set that has expired."""
     start, slot = history.starts[call["node"], call["run"]], call["asked"]["header"]["slot"]
-    given = [it["asked"] for it in history.successes("give") if "asked" in it]
+    given = [it["asked"] for it in history.calls("give") if it["status"] == 204 and "asked" in it]
     sets = {it["first_slot"] or 0: it for it in start["sets"] + given}
     next_first = min((first for first in sets if first > slot), default=None)
     own = sets.get(max((first for first in sets if first <= slot), default=None), {})

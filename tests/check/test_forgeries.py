@@ -312,7 +312,7 @@ def a_certificate_is_refused(f):
 def _lacks_set(f, slot, **first_set):
     """The second set begins in slot 10. A node starts in `slot`, and lacks the first."""
     publish = f.last("publish")
-    f.add(publish, path="/v1/epochs", asked={"first_slot": 10}, said={})
+    f.add(publish, path="/v1/epochs", asked={"first_slot": 10}, said={}, status=204)
     f.add(publish, path=f"/v1/slots/{slot}", said={})
     f.restart(1)
     f.entries[-1]["sets"][0].update(first_set)
