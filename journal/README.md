@@ -112,7 +112,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Two failures in CI](two-failures-in-ci.md) that left no message, and [the races of real nodes](races-of-real-nodes.md).
 - [A redesign that waited for its simulations](a-redesign-that-waits.md), and what they found.
 - [One rig and one checker](one-rig.md) for the tests on real processes.
-- [Faults under load, checked against each promise](faults-under-load.md), and [again after the redesigns](the-redesigns-under-faults.md).
+- [Faults under load, checked against each promise](faults-under-load.md), [again after the redesigns](the-redesigns-under-faults.md), and [for the release](the-release-against-the-promises.md).
 - [The tests that changed with wire version 5](changed-tests-of-wire-5.md): a verdict on each, and which got weaker.
 - [The tests that changed with deadlines and trees](changed-tests-of-deadlines-and-trees.md): a verdict on each, and a measure that reads lower. [Those that changed with paths and bulletins](changed-tests-of-paths-and-bulletins.md).
 - [The known issues after the ledger](known-issues-after-the-ledger.md), and [earlier ones in figures](known-issues-in-figures.md).
