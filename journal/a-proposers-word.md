@@ -9,7 +9,7 @@ At first a node inferred that there was none: it polled the proposer's slot, and
 - After a slice, silence passed for the proposer's word (W135).
 - A follower took one upstream's word for all of it.
 
-Now the proposer [signs a range of slots](../crates/custody/src/custody/closing.rs) that it has passed without a block. Relays and upstreams keep it and pass it on, and cannot forge it.
+Now the proposer signs a range of slots that it has passed without a block. Relays and upstreams keep it and pass it on, and cannot forge it.
 
 | choice | why |
 |---|---|
@@ -24,7 +24,7 @@ The second row is wrong if a power cut takes the root's record just after the si
 
 Custody at first signed the word by itself. A host with no grant then spoke for another's slots (W177, W179), and nothing kept the key from signing them later (W170, W189).
 
-Now [the signer](../crates/signing/src/signer/passing.rs) notes the slots that this process has had the right to sign. The model check shows that no two hosts ever have that for one slot. It passes only those, and syncs them first.
+Now the signer notes the slots that this process has had the right to sign. The model check shows that no two hosts ever have that for one slot. It passes only those, and syncs them first.
 
 - **We first stored one floor.** Slots that are passed in a false future raise it above the present, and cutting it back reopens them. So the disk has eight spans, as the guard does.
 - **They are in the file of grants, and not in the guard,** so that a release carries them to the next disk.

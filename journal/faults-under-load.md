@@ -82,7 +82,7 @@ Only the third came from a random run. The others came from asking what an archi
 | An archive whose clock was 30 days ahead deleted, within 6 s, every block that only it had. The guard by running time covered only the network's retention | Mended. The first mend still believed the fastest upstream, so one upstream with the same wrong clock was enough. It now goes by the slowest that it hears |
 | A drain called an archive with sole copies safe to wipe | Mended: it is refused |
 | A new disk's feed named its oldest slot, and then said nothing of blocks that expired while it caught up. That is a reader's very path after `cursor_unknown` | Mended: they are an outage |
-| A block that every holder has lost holds up the feed until it expires | [Open](../docs/known-issues.md#the-feed) |
+| A block that every holder has lost holds up the feed until it expires | [Since mended](../docs/feed.md#over-http): the feed reports it as `lost` |
 | A follower whose upstreams have all left the set is ready, and gets no blocks. It was so before the push of blocks, too | [Open](../docs/known-issues.md#followers) |
 | A follower does not find a relay that moves together with its own upstreams | Open |
 
