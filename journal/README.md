@@ -139,7 +139,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Searching for attacks](searching-for-attacks.md).
 - [A search that also draws chains and clients](wider-search.md).
 - [Late blocks, traced](late-blocks-traced.md), and how many links a node has.
-- [Faults on separate machines](faults-on-machines.md), and [the soak](soak.md).
+- [Faults on separate machines](faults-on-machines.md), [the soak](soak.md), and [one of a fast chain](a-soak-of-a-fast-chain.md).
 - [Wire version 3 on separate machines](wire-3-on-machines.md): the full size, full links, and real power cuts.
 - [Wire version 5 on separate machines](wire-5-on-machines.md): the same again, and 2,000 followers.
 
