@@ -1,20 +1,15 @@
 //! Accepting connections, so that no crowd of them can use up descriptors or lock others out.
 //!
-//! A connection starts in the strangers' pool, and moves to the trusted pool with its first request
-//! that shows a token. A full pool never refuses a newcomer. It closes its quietest member instead,
-//! so merely holding connections open gains nothing, and a stranger can only displace strangers.
-//! Those with the read-only token are closed before any with the full one.
-//!
-//! All connections share a thread. So after its first request a stranger is served only in its turn,
+//! Each is in one of two [`pools`], and all share a thread. So after its first request a stranger is served only in its turn,
 //! and the turns of all strangers together come at a bounded rate.
 //!
 //! A connection that the node ends still brings its client the last word. After an early answer the rest of the
 //! body is read and dropped, and a stream of events has room kept for a last `lagged`.
 
+mod pools;
 mod refusals;
 mod socket;
 
-use std::collections::HashMap;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -31,7 +26,6 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
-use rustix::process::{Resource, getrlimit};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::watch;
@@ -39,25 +33,16 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_rustls::TlsAcceptor;
 
+use self::pools::Pools;
+pub use self::pools::{MAX_API_POOL, MAX_MONITOR_POOL, lobby_capacity};
 use self::refusals::{Explaining, Watch};
 use self::socket::Socket;
 use super::access::Access;
 use super::doors::{Door, Stream};
-use super::lobby::{ACCEPT_PAUSE, MAX_GUESTS};
+use super::lobby::ACCEPT_PAUSE;
 use super::{SEND_BUFFER_BYTES, locked};
 use crate::handle::Node;
-use crate::shed::{Shed, ShedCounts};
-
-/// The most connections in each of the API's two pools: many times a backlog of 100 blocks.
-pub const MAX_API_POOL: usize = 2048;
-
-/// The most connections from monitors, of which an operator has a few.
-pub const MAX_MONITOR_POOL: usize = 64;
-
-/// A pool takes at most one in this many of the process's descriptors. So does the lobby, in the second,
-/// out of the strangers' share. Three pools then leave two fifths of them to the disk and the rest.
-const DESCRIPTORS_PER_CONNECTION: u64 = 5;
-const DESCRIPTORS_PER_GUEST: u64 = 16;
+use crate::shed::Shed;
 
 /// Accepting pauses when this many evicted connections have yet to close.
 const MAX_CLOSING: usize = 8;
@@ -357,75 +342,10 @@ impl Connection {
     }
 }
 
-type Pool = Mutex<HashMap<u64, Arc<Connection>>>;
-
-struct Pools {
-    max_strangers: usize,
-    max_trusted: usize,
-    strangers: Pool,
-    trusted: Pool,
-    /// How many turns strangers have had. They queue for its lock, which is fair.
-    turns: tokio::sync::Mutex<u64>,
-    shed: ShedCounts,
-}
-
-impl Pools {
-    fn admit(&self, pool: &Pool, newcomer: &Arc<Connection>, reason: Shed) {
-        let mut members = locked(pool);
-        let is_trusted = std::ptr::eq(pool, &self.trusted);
-        if members.len() >= if is_trusted { self.max_trusted } else { self.max_strangers } {
-            let quietest = members.values().min_by_key(|member| {
-                let activity = locked(&member.activity);
-                (activity.access, activity.is_streaming, activity.active_at)
-            });
-            if let Some(member) = quietest.map(|m| m.id).and_then(|id| members.remove(&id)) {
-                member.evict();
-                self.shed.count(reason);
-            }
-        }
-        members.insert(newcomer.id, newcomer.clone());
-    }
-}
-
-/// How many connections may wait in the lobby.
-pub fn lobby_capacity() -> usize {
-    Shares::of(descriptors(), MAX_API_POOL, true).guests
-}
-
-fn descriptors() -> u64 {
-    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
-}
-
-/// How many connections the lobby and the two pools may hold.
-struct Shares {
-    guests: usize,
-    strangers: usize,
-    trusted: usize,
-}
-
-impl Shares {
-    fn of(descriptors: u64, max_pool: usize, has_lobby: bool) -> Self {
-        let at_most = |share: u64, max: usize| share.clamp(1, max as u64) as usize;
-        let guests = at_most(descriptors / DESCRIPTORS_PER_GUEST, MAX_GUESTS);
-        let guests = if has_lobby { guests } else { 0 };
-        let pool = descriptors / DESCRIPTORS_PER_CONNECTION;
-        let strangers = at_most(pool.saturating_sub(guests as u64), max_pool);
-        Self { guests, strangers, trusted: at_most(pool, max_pool) }
-    }
-}
-
 /// Serves `router` until the node stops, with at most `max_pool` connections in each pool.
 pub async fn serve(mut doors: Vec<Door>, router: Router, max_pool: usize, node: Node) {
     let has_lobby = doors.iter().any(|door| matches!(door, Door::Loopback(_)));
-    let shares = Shares::of(descriptors(), max_pool, has_lobby);
-    let pools = Arc::new(Pools {
-        max_strangers: shares.strangers,
-        max_trusted: shares.trusted,
-        strangers: Pool::default(),
-        trusted: Pool::default(),
-        turns: Default::default(),
-        shed: node.0.shed.clone(),
-    });
+    let pools = Arc::new(Pools::new(max_pool, has_lobby, node.0.shed.clone()));
     let mut tasks = JoinSet::new();
     let accepting = async {
         for id in 0.. {
@@ -552,8 +472,7 @@ mod tests {
         for (pause, has_read) in [(STALL, true), (2 * STALL, true), (2 * STALL, false)] {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-            let (strangers, trusted, turns, shed) = Default::default();
-            let pools = Pools { max_strangers: 1, max_trusted: 1, strangers, trusted, turns, shed };
+            let pools = Pools::new(1, false, Default::default());
             let socket = Socket::admit(Box::new(stream), 0, false, &Arc::new(pools));
             let connection = &socket.connection;
             _ = connection.note_write(Poll::<()>::Pending);
@@ -568,8 +487,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_connection_is_not_idle_while_its_answer_waits_for_the_node() {
-        let (strangers, trusted, turns, shed) = Default::default();
-        let pools = Pools { max_strangers: 1, max_trusted: 1, strangers, trusted, turns, shed };
+        let pools = Pools::new(1, false, Default::default());
         let (stream, _client) = tokio::net::UnixStream::pair().unwrap();
         let socket = Socket::admit(Box::new(stream), 0, false, &Arc::new(pools));
         let overdue = || tokio::time::timeout(2 * TRUSTED_IDLE, socket.connection.overdue());
@@ -577,31 +495,5 @@ mod tests {
         assert!(overdue().await.is_err());
         drop(answer);
         assert!(overdue().await.is_ok());
-    }
-
-    #[tokio::test]
-    async fn readers_make_way_before_the_full_token_however_quiet_that_is() {
-        let (strangers, trusted, turns, shed) = Default::default();
-        let pools =
-            Arc::new(Pools { max_strangers: 1, max_trusted: 2, strangers, trusted, turns, shed });
-        let accesses = [Access::Full, Access::ReadOnly, Access::ReadOnly, Access::ReadOnly];
-        let sockets = Vec::from_iter(accesses.into_iter().zip(0..).map(|(access, id)| {
-            let (stream, _) = tokio::net::UnixStream::pair().unwrap();
-            let socket = Socket::admit(Box::new(stream), id, false, &pools);
-            socket.connection.trust(access);
-            socket
-        }));
-        let evicted = sockets.iter().map(|socket| *socket.connection.evicted.borrow());
-        assert_eq!(Vec::from_iter(evicted), [false, true, true, false]);
-    }
-
-    #[test]
-    fn the_api_takes_two_fifths_of_the_descriptors_at_most() {
-        for descriptors in 20..20_000 {
-            let Shares { guests, strangers, trusted } = Shares::of(descriptors, MAX_API_POOL, true);
-            assert!(5 * (guests + strangers).max(trusted) as u64 <= descriptors);
-        }
-        let Shares { guests, strangers, trusted } = Shares::of(16_384, MAX_API_POOL, true);
-        assert_eq!([guests, strangers, trusted], [MAX_GUESTS, MAX_API_POOL, MAX_API_POOL]);
     }
 }

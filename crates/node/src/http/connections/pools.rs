@@ -1,0 +1,124 @@
+//! How many connections may be open, and which one makes way for another.
+//!
+//! A connection starts in the strangers' pool, and moves to the trusted pool with its first request
+//! that shows a token. A full pool never refuses a newcomer. It closes its quietest member instead,
+//! so merely holding connections open gains nothing, and a stranger can only displace strangers.
+//! Those with the read-only token are closed before any with the full one.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+
+use rustix::process::{Resource, getrlimit};
+
+use super::Connection;
+use crate::http::lobby::MAX_GUESTS;
+use crate::http::locked;
+use crate::shed::{Shed, ShedCounts};
+
+/// The most connections in each of the API's two pools: many times a backlog of 100 blocks.
+pub const MAX_API_POOL: usize = 2048;
+
+/// The most connections from monitors, of which an operator has a few.
+pub const MAX_MONITOR_POOL: usize = 64;
+
+/// A pool takes at most one in this many of the process's descriptors. So does the lobby, in the second,
+/// out of the strangers' share. Three pools then leave two fifths of them to the disk and the rest.
+const DESCRIPTORS_PER_CONNECTION: u64 = 5;
+const DESCRIPTORS_PER_GUEST: u64 = 16;
+
+type Pool = Mutex<HashMap<u64, Arc<Connection>>>;
+
+pub struct Pools {
+    max_strangers: usize,
+    max_trusted: usize,
+    pub strangers: Pool,
+    pub trusted: Pool,
+    /// How many turns strangers have had. They queue for its lock, which is fair.
+    pub turns: tokio::sync::Mutex<u64>,
+    pub shed: ShedCounts,
+}
+
+impl Pools {
+    pub fn new(max_pool: usize, has_lobby: bool, shed: ShedCounts) -> Self {
+        let shares = Shares::of(descriptors(), max_pool, has_lobby);
+        let (strangers, trusted, turns) = Default::default();
+        let (max_strangers, max_trusted) = (shares.strangers, shares.trusted);
+        Self { max_strangers, max_trusted, strangers, trusted, turns, shed }
+    }
+
+    pub fn admit(&self, pool: &Pool, newcomer: &Arc<Connection>, reason: Shed) {
+        let mut members = locked(pool);
+        let is_trusted = std::ptr::eq(pool, &self.trusted);
+        if members.len() >= if is_trusted { self.max_trusted } else { self.max_strangers } {
+            let quietest = members.values().min_by_key(|member| {
+                let activity = locked(&member.activity);
+                (activity.access, activity.is_streaming, activity.active_at)
+            });
+            if let Some(member) = quietest.map(|m| m.id).and_then(|id| members.remove(&id)) {
+                member.evict();
+                self.shed.count(reason);
+            }
+        }
+        members.insert(newcomer.id, newcomer.clone());
+    }
+}
+
+/// How many connections may wait in the lobby.
+pub fn lobby_capacity() -> usize {
+    Shares::of(descriptors(), MAX_API_POOL, true).guests
+}
+
+fn descriptors() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+/// How many connections the lobby and the two pools may hold.
+struct Shares {
+    guests: usize,
+    strangers: usize,
+    trusted: usize,
+}
+
+impl Shares {
+    fn of(descriptors: u64, max_pool: usize, has_lobby: bool) -> Self {
+        let at_most = |share: u64, max: usize| share.clamp(1, max as u64) as usize;
+        let guests = at_most(descriptors / DESCRIPTORS_PER_GUEST, MAX_GUESTS);
+        let guests = if has_lobby { guests } else { 0 };
+        let pool = descriptors / DESCRIPTORS_PER_CONNECTION;
+        let strangers = at_most(pool.saturating_sub(guests as u64), max_pool);
+        Self { guests, strangers, trusted: at_most(pool, max_pool) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::http::access::Access;
+    use crate::http::connections::socket::Socket;
+
+    #[tokio::test]
+    async fn readers_make_way_before_the_full_token_however_quiet_that_is() {
+        let (strangers, trusted, turns, shed) = Default::default();
+        let pools =
+            Arc::new(Pools { max_strangers: 1, max_trusted: 2, strangers, trusted, turns, shed });
+        let accesses = [Access::Full, Access::ReadOnly, Access::ReadOnly, Access::ReadOnly];
+        let sockets = Vec::from_iter(accesses.into_iter().zip(0..).map(|(access, id)| {
+            let (stream, _) = tokio::net::UnixStream::pair().unwrap();
+            let socket = Socket::admit(Box::new(stream), id, false, &pools);
+            socket.connection.trust(access);
+            socket
+        }));
+        let evicted = sockets.iter().map(|socket| *socket.connection.evicted.borrow());
+        assert_eq!(Vec::from_iter(evicted), [false, true, true, false]);
+    }
+
+    #[test]
+    fn the_api_takes_two_fifths_of_the_descriptors_at_most() {
+        for descriptors in 20..20_000 {
+            let Shares { guests, strangers, trusted } = Shares::of(descriptors, MAX_API_POOL, true);
+            assert!(5 * (guests + strangers).max(trusted) as u64 <= descriptors);
+        }
+        let Shares { guests, strangers, trusted } = Shares::of(16_384, MAX_API_POOL, true);
+        assert_eq!([guests, strangers, trusted], [MAX_GUESTS, MAX_API_POOL, MAX_API_POOL]);
+    }
+}
