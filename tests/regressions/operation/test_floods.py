@@ -146,6 +146,20 @@ def test_no_flood_ends_a_link_or_gets_a_peer_banned(network):
 
 
 @pytest.mark.nightly
+def test_the_doctor_names_a_flood_only_while_it_lasts(network):
+    net, kinds = prepare(network)
+
+    def is_named():
+        return "belong to no link" in net[1].swell("doctor").stdout
+
+    assert not is_named()
+    for kind in "short junk", "forged handshakes":
+        with flooding(net[1], kinds[kind], 30_000):
+            assert happens(is_named, 60), kind
+        assert happens(lambda: not is_named(), 60), kind
+
+
+@pytest.mark.nightly
 def test_the_cost_of_each_kind_of_packet(network):
     """At 12 us, half of a gigabit link in handshakes would take over half of a core."""
     net, kinds = prepare(network)

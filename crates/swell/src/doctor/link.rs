@@ -1,5 +1,7 @@
 //! What the running node has measured of its link, and whether that suffices for the chain's blocks.
 
+use std::time::{Duration, Instant};
+
 use swell_node::{Confidence, Status};
 use swell_protocol::BYTES_PER_MBIT;
 
@@ -8,6 +10,35 @@ use crate::status::{link, size};
 
 /// A block that takes longer than this to cross the link once cannot arrive in 2 s.
 const TIME_ON_LINK_S: f64 = 1.6;
+
+/// So much junk in a second takes about a fortieth of a core.
+const FLOOD_PER_S: f64 = 5000.0;
+/// Junk is counted for this long.
+const FLOOD_SPAN: Duration = Duration::from_millis(500);
+
+/// Whether junk is arriving now. A node that has had little since its start is not asked again.
+pub(super) fn check_flood(
+    findings: &mut Findings,
+    status: &Status,
+    ask: impl Fn() -> Option<Status>,
+) {
+    let junk = |status: &Status| {
+        let dropped = status.counters.transport.dropped;
+        (dropped.stray + dropped.handshake_flood) as f64
+    };
+    if junk(status) < FLOOD_PER_S {
+        return;
+    }
+    let began = Instant::now();
+    let Some(before) = ask() else { return };
+    std::thread::sleep(FLOOD_SPAN);
+    let Some(after) = ask() else { return };
+    let per_s = (junk(&after) - junk(&before)) / began.elapsed().as_secs_f64();
+    if per_s >= FLOOD_PER_S {
+        let found = format!("the node drops {per_s:.0} datagrams a second that belong to no link");
+        findings.warn("flood", found, "let only peers through the firewall, or use sentries");
+    }
+}
 
 pub(super) fn check(findings: &mut Findings, status: &Status) {
     findings.ok("link", link(status));

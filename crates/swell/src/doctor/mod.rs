@@ -225,6 +225,9 @@ fn examine(findings: &mut Findings, config: &ConfigFile) {
     host::check_clock(findings, roster.as_ref(), status);
     host::check_disk(findings, config, roster.as_ref(), status);
     host::check_buffers(findings);
+    if let Some(status) = status {
+        link::check_flood(findings, status, || Some(ask_status(config, key).ok()??.status));
+    }
     if is_hidden {
         return sentries::check(findings, config, own, status);
     }
