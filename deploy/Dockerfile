@@ -6,12 +6,12 @@ FROM rust:1.95-slim-bookworm AS build
 WORKDIR /src
 COPY Cargo.toml Cargo.lock ./
 COPY crates crates
-RUN cargo build --release --locked -p swell-cli --no-default-features
+RUN cargo build --profile production --locked -p swell-cli --no-default-features
 
 FROM debian:bookworm-slim
 RUN useradd --uid 7400 --user-group --no-create-home swell \
  && install -d -o swell -g swell -m 0700 /var/lib/swell /var/lib/swell-guard
-COPY --from=build /src/target/release/swell /usr/local/bin/swell
+COPY --from=build /src/target/production/swell /usr/local/bin/swell
 USER 7400:7400
 
 # The key, the config, the roster and the data all live in this volume.

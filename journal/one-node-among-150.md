@@ -24,6 +24,23 @@ Real subscribers could move to another provider, and these cannot. We have not s
 
 The peers and the client cost 13 CPU-ms a MB at 80 MB/s, where we had hoped for 2. Between 20 and 80 MB/s, each further MB costs 7; the rest is the polling of 153 sockets.
 
+## On cores of its own
+
+Release builds of 9ef0a9f2 and d85caf12 then ran side by side on a 32-core EPYC virtual machine. Each node had eight cores and a disk, and its peers eight more. Each rate ran once, for 30 s.
+The last figure of a cell is the network thread's share of a core, in one second.
+
+| MB/s | 9ef0a9f2 | d85caf12 |
+|--:|---|---|
+| 20 | 0.112; 17.5; 0.19 | 0.113; 15.1; 0.17 |
+| 60 | 0.111; 14.0; 0.46 | 0.112; 12.8; 0.31 |
+| 80 | 0.111; 12.1; 0.54 | 0.111; 11.2; 0.37 |
+| 120 | 0.112; 11.4; 0.63 | 0.113; 10.9; 0.46 |
+| 160 | 3,610 of 4,800 blocks not delivered | 4,596 of 4,800 |
+| 240 | 6,943 of 7,168 | 6,943 of 7,168 |
+
+**Both carry 120 MB/s, so the regression is gone, and the ratio is 1.0.** [The mend](a-slower-loopback.md#a-claim-that-starved-subscribers) holds: at 120 MB/s the CPU limited the claim to 1,612 Mbps, and every block was relayed.
+The host took some CPU from the last three rows' runs. The peers heed no advice, and offered 160 MB/s the newer node delivers less than the older: 4% of the blocks against 25%. We have not traced either collapse.
+
 ## What failed
 
 | | result |
