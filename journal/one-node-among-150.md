@@ -26,8 +26,8 @@ The peers and the client cost 13 CPU-ms a MB at 80 MB/s, where we had hoped for 
 
 ## On cores of its own
 
-Release builds of 9ef0a9f2 and d85caf12 then ran side by side on a 32-core EPYC virtual machine. Each node had eight cores and a disk, and its peers eight more. Each rate ran once, for 30 s.
-The last figure of a cell is the network thread's share of a core, in one second.
+Release builds of 9ef0a9f2 and d85caf12 then ran side by side on a 32-core EPYC virtual machine. Each node had eight cores and a disk, and its peers eight more. A run lasts 30 s, and a row is of one unless it says otherwise.
+The third figure of a cell is the network thread's share of a core, in one second.
 
 | MB/s | 9ef0a9f2 | d85caf12 |
 |--:|---|---|
@@ -35,11 +35,14 @@ The last figure of a cell is the network thread's share of a core, in one second
 | 60 | 0.111; 14.0; 0.46 | 0.112; 12.8; 0.31 |
 | 80 | 0.111; 12.1; 0.54 | 0.111; 11.2; 0.37 |
 | 120 | 0.112; 11.4; 0.63 | 0.113; 10.9; 0.46 |
-| 160 | 3,610 of 4,800 blocks not delivered | 4,596 of 4,800 |
-| 240 | 6,943 of 7,168 | 6,943 of 7,168 |
+| 140, three runs: p99 | 0.116, 0.154, 0.340 | 0.189, 0.117, 0.211 |
+| 160, four runs: p99, or blocks of 4,800 not delivered | 3,610; 0.117; 2,724; 2,597 | 4,596; 0.179; 2,500; 3,155 |
+| 240: blocks of 7,168 not delivered | 6,943 | 6,943 |
 
-**Both carry 120 MB/s, so the regression is gone, and the ratio is 1.0.** [The mend](a-slower-loopback.md#a-claim-that-starved-subscribers) holds: at 120 MB/s the CPU limited the claim to 1,612 Mbps, and every block was relayed.
-The host took some CPU from the last three rows' runs. The peers heed no advice, and offered 160 MB/s the newer node delivers less than the older: 4% of the blocks against 25%. We have not traced either collapse.
+**Both carry about 140 MB/s, so the regression is gone, and the ratio is 1.0.** [The mend](a-slower-loopback.md#a-claim-that-starved-subscribers) holds: from 120 MB/s the CPU limits the claim, to about 2 Gbps, and every block is still relayed.
+From 120 MB/s on, the host took some CPU from most runs. Both carried 160 MB/s in the one run from which it took almost none.
+
+**Past that rate both collapse, and stay so,** since the peers heed no advice. In the four collapses whose counters we read, the node dropped 95,000 to 194,000 pieces that it could not check, and its downlink's estimate fell to 32 to 365 Mbps. We have not traced the cause.
 
 ## What failed
 
