@@ -4,9 +4,7 @@
     sudo bench/share-with-tcp.py scenarios/brief.toml --blocks 4
 
 It runs `swell testnet --links kernel`, and puts an endless Cubic flow (iperf3) through the uplinks
-of some of the slowest validators and the downlinks of others. The far end is a host behind the hub,
-so each flow crosses that one cap. The near end is a *neighbour*, a host behind the same link, or
-for some uplinks the validator's *own* host, where Linux keeps TCP's queue to a few packets.
+of some of the slowest validators and the downlinks of others. tcp_flow.py has their kinds.
 
 Needs root, iperf3, iproute2, nftables and nsenter. Nothing leaves the run's own namespaces.
 """
@@ -15,7 +13,6 @@ import argparse
 import csv
 import json
 import math
-import re
 import statistics
 import subprocess
 import sys
@@ -25,49 +22,15 @@ import time
 import urllib.request
 from pathlib import Path
 
-from namespaces import add_host, inside, shell
+from namespaces import add_host
+from tcp_flow import GOODPUT, KINDS, Flow
 
-KINDS = ["uplink, neighbour", "uplink, own host", "downlink"]
-# What is left of a 1,514-byte frame for TCP's payload.
-GOODPUT = 1448 / 1514
 # TCP is starved if it gets less than this much of the link while any one block is arriving.
 LEAST_TCP_SHARE = 0.1
 # Swell is starved if a validator takes longer than it would on this much of its link.
 LEAST_SWELL_SHARE = 0.25
 # A block's time is from its first chunk to its k-th, less this: what TCP had queued does not count.
 QUEUE_S = 0.2
-INTERVAL = re.compile(r"([\d.]+)-([\d.]+) +sec .* ([\d.]+) Kbits/sec *$")
-
-
-class Flow:
-    """One TCP flow, and what its receiver got in each tenth of a second of the wall clock."""
-
-    def __init__(self, kind, node, number, hub, far, children):
-        self.kind, self.validator, self.samples = kind, node["index"], []
-        near = node["namespace"], node["address"].rpartition(":")[0]
-        if kind != "uplink, own host":
-            router, near = near[1], add_host(near[0], 1 + number)
-            shell(hub, f"ip route add {near[1]} via {router} dev v{node['index']} onlink")
-        sender, receiver = (far, near) if kind == "downlink" else (near, far)
-        iperf = ["iperf3", "--port", 5201 + number, "--interval", 0.1]
-        server = inside(receiver[0], *iperf, "--server", "--format", "k", "--forceflush")
-        server = subprocess.Popen(server, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-        children.append(server)
-        while "listening" not in server.stdout.readline():
-            if server.poll() is not None:
-                sys.exit("iperf3 did not start; install it")
-        client = inside(sender[0], *iperf, "-c", receiver[1], "-C", "cubic", "-t", 3600)
-        children.append(subprocess.Popen(client, stdout=subprocess.DEVNULL))
-        threading.Thread(target=self.record, args=[server.stdout], daemon=True).start()
-
-    def record(self, lines):
-        for match in filter(None, map(INTERVAL.search, lines)):
-            start, end, kbps = map(float, match.groups())
-            self.samples.append((time.time() - (end - start), time.time(), kbps * 1e3))
-
-    def bps(self, start, end):
-        overlap = lambda a, b: max(0, min(b, end) - max(a, start))
-        return sum(bps * overlap(a, b) for a, b, bps in self.samples) / (end - start)
 
 
 def note_arrivals(node, arrivals):

@@ -19,7 +19,7 @@ from pathlib import Path
 
 from compare import settings_for
 from harness import SWELL
-from sustained_results import PEERS, RECORDED, WORKLOADS, is_carried, read_rows, tables
+from sustained_results import PEERS, RECORDED, TRAFFIC, WORKLOADS, is_carried, read_rows, tables
 from sustained_run import Case, Json, Network, measure_peer, measure_swell
 
 # Turbine sends 2.6 times the block, so its shreds overflow a link from 38%. Its parity hides that at first.
@@ -57,16 +57,21 @@ def series_of(system: str, loss_percent: int) -> Iterator[Series]:
 
 
 def climb(
-    series: Series, network: Network, loads: list[int], recorded: list[Json], results: Path
+    series: Series,
+    network: Network,
+    traffic: str,
+    loads: list[int],
+    recorded: list[Json],
+    results: Path,
 ) -> str | None:
     """Raises the load until the variant no longer carries it. Returns any run's failure."""
     for load in sorted(load for load in loads if load >= series.from_load):
-        case = Case(network, series.workload, series.loss_percent, load)
+        case = Case(network, series.workload, series.loss_percent, load, traffic)
         key = {"system": series.system, "variant": series.variant, "settings": series.settings}
         key |= asdict(case)
         row = next((row for row in recorded if all(row[name] == key[name] for name in key)), None)
         if row is None:
-            name = f"{series.system} ({series.variant}, {series.workload})"
+            name = f"{series.system} ({series.variant}, {series.workload}, {traffic})"
             name += f" at {load}% load with {series.loss_percent}% loss"
             print(f"Measuring {name}.", file=sys.stderr)
             try:
@@ -92,6 +97,8 @@ def arguments() -> argparse.Namespace:
     systems, add = ["swell", *PEERS], parser.add_argument
     add("--systems", nargs="+", choices=systems, default=systems, help="which to run")
     add("--workloads", nargs="+", choices=WORKLOADS, default=list(WORKLOADS), help="who proposes")
+    add("--variants", nargs="+", help="run only these variants of the peers")
+    add("--traffic", nargs="+", choices=TRAFFIC, default=["even"], help="block sizes, or TCP too")
     add("--loads", nargs="+", type=int, default=LOADS, help="in percent of the slowest link")
     add("--losses", nargs="+", type=int, default=[0, 5], help="in percent of packets")
     add("--hosts", type=int, default=12, help="how many validators")
@@ -102,7 +109,7 @@ def arguments() -> argparse.Namespace:
         help="the slowest link; others have up to five times that",
     )
     add("--slots", type=int, default=150, help="how many slots of 400 ms are timed")
-    add("--seed", type=int, default=1, help="fixes the links and the proposers")
+    add("--seed", type=int, default=11, help="fixes the links and the proposers")
     add("--jobs", type=int, default=1, help="how many runs go at once")
     add("--results", type=Path, default=RECORDED, help="the file that runs are appended to")
     return parser.parse_args()
@@ -116,15 +123,19 @@ def main() -> None:
     if any(row["network"] != asdict(network) for row in recorded):
         sys.exit(f"{args.results} has runs on {recorded[0]['network']}; give other --results")
     chosen = [
-        series
-        for loss, system in itertools.product(args.losses, args.systems)
+        (series, traffic)
+        for traffic, loss, system in itertools.product(args.traffic, args.losses, args.systems)
         for series in series_of(system, loss)
         if series.workload in args.workloads
+        and (system == "swell" or not args.variants or series.variant in args.variants)
+        # A scenario can list the size of only one block in each slot.
+        and (series.workload, traffic) != ("everybody", "uneven")
     ]
     # Each series has a process of its own, or one that is starting would hold up another's clock.
     with ProcessPoolExecutor(args.jobs) as pool:
         climbs = [
-            pool.submit(climb, it, network, args.loads, recorded, args.results) for it in chosen
+            pool.submit(climb, series, network, traffic, args.loads, recorded, args.results)
+            for series, traffic in chosen
         ]
         failures = [failure for done in climbs if (failure := done.result())]
     print("\n".join(tables(read_rows(args.results))))

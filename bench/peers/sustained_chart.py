@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws p99 against load, with and without loss, from the runs that sustained.py has recorded.
+"""Draws p99 against load, for each kind of traffic and loss, from the runs that sustained.py has recorded.
 
 bench/peers/sustained_chart.py [RESULTS] > docs/load.svg
 """

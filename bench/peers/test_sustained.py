@@ -8,6 +8,7 @@ import dataclasses
 import math
 import sys
 import tempfile
+import tomllib
 import unittest
 from pathlib import Path
 from unittest import mock
@@ -25,17 +26,17 @@ SMALL = Network(hosts=6, slowest_mbps=10, slots=6, seed=1)
 CASE = Case(SMALL, "leader", loss_percent=0, load_percent=20)
 
 
-def measure_idle(*arguments):
+def measure_idle(*arguments, case=CASE):
     with (
         mock.patch.dict(harness.PROGRAMS, idle=[sys.executable, "-c", IDLE_HOST, *arguments]),
         mock.patch.object(sustained_run, "GIVE_UP_S", 1),
     ):
-        return asyncio.run(sustained_run.measure_peer(CASE, {"program": "idle"}))
+        return asyncio.run(sustained_run.measure_peer(case, {"program": "idle"}))
 
 
 def row(system, variant, load, times):
     case = dataclasses.asdict(dataclasses.replace(CASE, load_percent=load))
-    machine = {"host_cpu_max": 0.1, "delay_line": {"fell_behind": False}}
+    machine = {"cpu_s_per_mb": 0.01, "host_cpu_max": 0.1, "delay_line": {"fell_behind": False}}
     return {"system": system, "variant": variant} | case | machine | sustained_run.figures([times])
 
 
@@ -57,8 +58,38 @@ class RunTest(unittest.TestCase):
                 self.assertEqual((found["pairs"], found["undelivered"]), (30 * case.proposers, 0))
                 self.assertGreater(found["p99_s"], 0.06, "a slot's bytes cannot pass any sooner")
 
+    def test_tcp_fills_the_links_that_no_block_uses(self):
+        found = measure_idle(case=dataclasses.replace(CASE, traffic="tcp"))
+        for way in ["up", "down"]:
+            self.assertAlmostEqual(found["tcp_share"][way], 1, delta=0.2)
+
+    def test_swell_and_a_peer_carry_every_kind_of_traffic(self):
+        settings = next(sustained.series_of("commonware-sliced", 0)).settings
+        for traffic in ["uneven", "tcp"]:
+            case = dataclasses.replace(CASE, traffic=traffic)
+            peer = asyncio.run(sustained_run.measure_peer(case, settings))
+            for found in [peer, sustained_run.measure_swell(case)]:
+                with self.subTest(traffic, found=found):
+                    self.assertEqual((found["pairs"], found["undelivered"]), (30, 0))
+                    self.assertGreater(found["cpu_s_per_mb"], 0)
+                    self.assertEqual("tcp_share" in found, traffic == "tcp")
+
 
 class ResultsTest(unittest.TestCase):
+    def test_uneven_blocks_keep_the_load(self):
+        case = Case(Network(12, 100, 150, 1), "leader", 0, 40, "uneven")
+        with tempfile.TemporaryDirectory() as directory:
+            scenario = tomllib.loads(case.write_scenario(Path(directory)).read_text())
+        sizes = [block["size_mb"] for block in scenario["blocks"]["list"]]
+        self.assertAlmostEqual(sum(sizes), 150 * 2)
+        self.assertGreater(max(sizes), 5 * 2)
+        self.assertNotEqual(sizes, sorted(sizes))
+
+    def test_cpu_is_charged_only_to_the_copies_that_came(self):
+        plan = {"blocks": [{"size_bytes": 1e6}, {"size_bytes": 3e6}]}
+        found = sustained_run.costs(plan, [[0.1, 0.2], [0.3, math.inf]], cpu_s=1, busy=[])
+        self.assertEqual(found["cpu_s_per_mb"], 0.2)
+
     def test_a_pair_that_swell_leaves_out_is_undelivered(self):
         with tempfile.TemporaryDirectory() as directory:
             (pairs := Path(directory) / "pairs.csv").write_text("block,latency_s\n0,0.5\n0,inf\n")
@@ -80,7 +111,7 @@ class ResultsTest(unittest.TestCase):
             row("turbine", "smooth", 40, [1, 2, 3]),
         ]
         self.assertIn(
-            "| Turbine | 0.30 | 0.60 | 3.00 | 35% |", list(sustained_results.tables(rows))
+            "| Turbine | 0.30 | 0.60 | 3.00 | 35% | 10.0 |", list(sustained_results.tables(rows))
         )
         svg = ElementTree.fromstring("\n".join(sustained_chart.draw(rows)))
         heights = [float(point.get("cy")) for point in svg.findall(".//{*}circle")]
