@@ -74,9 +74,9 @@ def measure_swell(scenario: Path, stretch: int) -> Json:
 
 
 async def play_in_turn(run: Run, proposers: list[int], stretch: int) -> Times:
-    """The followers' times. A stretch leaves slots empty, and is then taken out of the times."""
-    slots = [[] if gap else [proposer] for proposer in proposers for gap in range(stretch)]
-    times = await play(run, slots, run.plan["blocks"][0]["size_bytes"])
+    """The followers' times. A stretch lengthens the slots, and is then taken out of the times."""
+    blocks = [run.plan["blocks"][0] | {"proposer": proposer} for proposer in proposers]
+    times, _ = await play(run, blocks, per_slot=1, slot_s=SLOT_S * stretch)
     # A block's times leave out its proposer, and the followers come last.
     return [[took / stretch for took in block[VALIDATORS - 1 :]] for block in times]
 

@@ -147,7 +147,9 @@ def costs(plan: Json, blocks: Times, cpu_s: float, busy: list[float]) -> Json:
     }
 
 
-async def play(run: Run, blocks: list[Json], per_slot: int) -> tuple[Times, float]:
+async def play(
+    run: Run, blocks: list[Json], per_slot: int, slot_s: float = SLOT_S
+) -> tuple[Times, float]:
     """Publishes so many of the blocks in each slot, and checks every copy that arrives.
 
     Also gives the time of the first publish, on the wall clock.
@@ -156,7 +158,7 @@ async def play(run: Run, blocks: list[Json], per_slot: int) -> tuple[Times, floa
     for at, planned in enumerate(blocks):
         proposer = planned["proposer"]
         block, sha256 = await run.prepare(proposer, planned["size_bytes"])
-        proposers[block], due_s[block], hashes[block] = proposer, at // per_slot * SLOT_S, sha256
+        proposers[block], due_s[block], hashes[block] = proposer, at // per_slot * slot_s, sha256
     hosts = range(len(run.hosts))
     arrivals: dict[int, dict[int, float]] = {block: {} for block in proposers}
 
