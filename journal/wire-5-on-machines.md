@@ -55,7 +55,7 @@ Every pair was delivered. The outside figure, 3 to 5%, missed the 6 s of load.
 Three things are Swell's own:
 
 - **A block can wait 6 s at every node.** That happened to one block each in runs 1 and 5. Both proposers had spent 2.34 blocks of their cap, and the block arrived when the cap's 6.2 s ended. The first proposer had no steal, and the second had 50%. The simulator shows the same after [a short outage](stranded-blocks-and-starved-nodes.md#a-short-outage-spends-the-cap); we did not see where these seeds were lost.
-- **Starved nodes delay healthy ones.** Between the machines that kept up, the p99 was 0.71 s in run 1 and 1.48 s in run 2. For one block of run 2, twelve nodes had no chunk for 3.2 s.
+- **Starved nodes delay healthy ones.** Between the machines that kept up, the p99 was 0.71 s in run 1 and 1.48 s in run 2. For one block of run 2, eleven nodes had no chunk for 3.2 s.
 - **A starved node catches up late.** In run 1, one finished 27 blocks from 3 to 5 s after the last publish, most of them 6.1 to 6.7 s after their own. We did not find the timer.
 
 ## Crowds
@@ -93,7 +93,7 @@ Four validators shared each of 250 machines of 4 cores, which were the best of 2
 | the same, with a tick of 6 ms and a profiler | 1.29 | never | never | 3.2% | 1.27 | 47 | 77%; 28% | 8%, 53% | the same |
 | the same among 500, with the usual tick | 0.31 | 0.97 | 5.25 | 0 | 1.20 | 37 | 49%; not read | 10%, 64% | Load |
 
-**`tidewater` would miss even without the starved machines.** At the 66 to 84 machines with under 3% steal, a calm block from a proposer at 100 Mbps had a p99 of 1.73 to 1.82 s, and in a storm of 1.79 to 2.29 s. The worst of those had a proposer with 29% steal.
+**`tidewater` misses even at the machines without steal.** At the 66 to 84 machines with under 3% steal, a calm block from a proposer at 100 Mbps had a p99 of 1.73 to 1.82 s, and in a storm of 1.79 to 2.29 s. The worst of those had a proposer with 29% steal.
 Nobody had such a block before 1.59 s. The rest of the miss is at the machines with much steal: a rebuild took 45 to 51 ms, and 270 to 295 ms at p99, which is twice the times on the earlier machines.
 
 **`full-links` needs more CPU than these machines had, and Swell makes that worse.** The p50 was 0.6 s from the first blocks, and in the first run it rose to 9 s. In that run:
@@ -102,7 +102,7 @@ Nobody had such a block before 1.59 s. The rest of the miss is at the machines w
 - The median estimate of a downlink fell from 238 to 125 Mbps.
 - A send carried two datagrams on average.
 
-In the second run the network threads took 35% of the machines, and the tunnels 20%. No function stands out; the allocator has about 8% of a network thread, and copies 4%. Of the undelivered pairs, 83% and 61% are of the last 60 blocks, which had 6 to 12 s before the run ended.
+In the second run the network threads took 35% of the machines, and the tunnels 20%. No function stands out; the allocator has about 9% of a network thread, and copies 4%. Of the undelivered pairs, 83% and 61% are of the last 60 blocks, which had 6 to 12 s before the run ended.
 Among 500 nobody collapsed. Five machines with 40 to 64% steal had 996 of the slowest 998 pairs, but the best machine's p99 was still 0.46 s, and the median's 0.59 s.
 
 **Four proposers of 400 passed the cap.** Three sent 2.40, 2.42 and 2.69 blocks, of which 0.16 to 0.45 were upkeep. The fourth was measured at 5.8, and its own counters gave 2.51. The record of the 2.69 came 0.2 s late, so that window may have been too long. None was traced further.
@@ -125,8 +125,8 @@ Among 500 nobody collapsed. Five machines with 40 to 64% steal had 996 of the sl
 
 The outside figure was 31%, 23% and 61% after the third, sixth and ninth runs.
 
-**Wire version 3 took 1.77 s and 365 CPU-ms on its own machines, and takes 2.40 s and 502 here.** So the machines explain the step back. The three builds differ by no more than one build's runs do.
-That also means that two redesigns have gained nothing here, in time or in CPU. We did not compare them among 1,000, so the collapse at that size may still be partly the new code's.
+**Wire version 3 took 1.77 s and 365 CPU-ms on its own machines, and takes 2.40 s and 502 here.** So the machines explain the step back. One or two runs show no order among the three builds.
+That also means that two redesigns show no gain here, in time or in CPU. We did not compare them among 1,000, so the collapse at that size may still be partly the new code's.
 
 ## Real power cuts
 
