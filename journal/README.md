@@ -106,6 +106,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [What the fixes cost](what-the-fixes-cost.md), on paired seeds.
 - [Beside commonware, BitTorrent, gossipsub and SEACAST](peers.md), and [the delay on their links](the-delay-line.md).
 - [Beside Turbine and others under sustained load](peers-under-load.md), and [again with wire 5](rivals-beside-wire-5.md): TCP, uneven blocks, CPU, and why 85% is missed.
+- [No more seeds on full links](no-more-seeds-on-full-links.md).
 
 ## How we know
 

@@ -85,7 +85,7 @@ Smaller margins were the first guess, and alone they gain nothing. The last row'
 
 So 90% is within reach. Nothing was changed, because lifting the quota is a defence against withholders, and that side was not measured.
 Two mends are worth trying: raise the quota by what the askers lack, as `Seeder::finish` does, and limit the copies to any downlink that the load nearly fills.
-`scenarios/known-issues/twelve-at-nine-tenths-load.toml` shows the miss.
+`scenarios/links/twelve-at-nine-tenths-load.toml` showed the miss, and [a later rule](no-more-seeds-on-full-links.md) mends it in the simulator.
 
 ## The harness
 

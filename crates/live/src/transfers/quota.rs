@@ -28,6 +28,8 @@ tunable! {
     seeds_per_loss = 3.0;
     /// While withholders are about, they are taken to waste this share of the seeds.
     withheld = 0.2;
+    /// The slowest links are *full* if they would need this share of their time for blocks that are seeded whole.
+    full = 1.2;
     /// The margin of a long block that began on an idle network, once another has queued behind it.
     followed_margin = 0.08;
     /// The load is averaged over this long, or over a slot if that is longer.
@@ -130,6 +132,11 @@ pub(super) struct LinkQuotas {
 }
 
 impl LinkQuotas {
+    /// A receiver gets all the seeds of its own lane, so the fewer `lanes` there are, the more a lifted limit costs it.
+    pub fn are_links_full(&self, lanes: usize) -> bool {
+        self.load * (1.0 + (ALL_CHUNKS - 1.0) / lanes as f64) > self.tuning.full
+    }
+
     /// The multiple of k for a downlink of this `rate`. While a node `is_behind`, every chunk of a margin delays
     /// a block that it waits for.
     pub fn of(&self, rate: Option<f64>, is_behind: bool) -> Option<f64> {
