@@ -22,7 +22,7 @@ One machine of 32 cores is saturated by about 250 nodes, and it can only imitate
 | `full-links` among 1,000 | 0.45 | **never, never** | the set collapsed |
 | 2,000 followers, after the validators: short slots; full blocks | 0.3; 0.6 | 0.10; 0.51 | one run each, in which 30% died |
 | the validators' p99 beside that crowd | +3% | **+23%** | on shared cores, so it is not settled |
-| confirmed data lost in power cuts; second signatures | 0; 0 | 0; 0 | 129 cuts |
+| confirmed data lost in power cuts; second signatures | 0; 0 | 0; 0 | 180 cuts |
 
 No run had a wrong byte or a crash. **These machines were worse than those of wire version 3,** which is [as slow on them](#the-machines-or-the-code).
 
@@ -138,14 +138,15 @@ After most cuts, nodes first ran for 2 s with no peer, and were asked for what t
 |---|---|--:|--:|--:|--:|--:|--:|
 | by the clock; `peers` | three were refused `O_DIRECT` | 60, of one, two, three or all | 5,554 | 0 | 627 | 4,944 | 0 |
 | told; `local` | all were, and three had 300 operations a second | 69, of three or all | 3,226 | 0 | 287 | 6,315 | 0 |
+| told; `peers`; a debug build of 39a0dbd9, after the later mends | all were | 51, of three or all | 3,340 | 0 | 309 | 4,627 | 0 |
 | the control: told; `local` | syncs do nothing | 12, of all | 942 | all 1,526 reads failed | 81 | 1,000 | 15 |
 
 Against the promises:
 
 | promise | the record | |
 |---|---|---|
-| 1, never wrong | 17,698 gets and reads returned a block, and each had the bytes that were sent | held |
-| 5, custody | a node with no peer listed every chunk that it had confirmed, and returned the block, in over 16,800 reads | held |
+| 1, never wrong | 27,802 gets and reads returned a block, and each had the bytes that were sent | held |
+| 5, custody | a node with no peer listed every chunk that it had confirmed, and returned the block, in 26,687 reads | held |
 | 6, one signature | no turn has two roots in the answers or the events, and nobody reported an equivocation | held |
 | 2, on time | every get that did not break off returned its block; the script times nothing | in part |
 | 3 and 4 | | not exercised |
