@@ -117,6 +117,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Faults under load, checked against each promise](faults-under-load.md), [again after the redesigns](the-redesigns-under-faults.md), and [for the release](the-release-against-the-promises.md).
 - [The tests that changed with wire version 5](changed-tests-of-wire-5.md): a verdict on each, and which got weaker.
 - [The tests that changed with deadlines and trees](changed-tests-of-deadlines-and-trees.md): a verdict on each, and a measure that reads lower. [Those that changed with paths and bulletins](changed-tests-of-paths-and-bulletins.md).
+- [The tests that changed before the release](changed-tests-of-the-release.md): a verdict on each, and a reading of the last changes to the product.
 - [The known issues after the ledger](known-issues-after-the-ledger.md), and [earlier ones in figures](known-issues-in-figures.md).
 - [What strict histories still find](what-strict-histories-still-find.md).
 - [A quicker CI](a-quicker-ci.md).
