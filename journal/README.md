@@ -101,6 +101,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Real nodes beside 02005d91](real-nodes-beside-02005d91.md): every run on one machine, and a saturated host.
 - [The figures of wire version 2](figures-of-wire-version-2.md), from before the live path was rebuilt.
 - [The figures of wire version 3](figures-of-wire-version-3.md), beside the last release.
+- [The figures of wire version 5](figures-of-wire-version-5.md): the standard scenarios on fresh seeds, and CPU.
 - [Tests that got worse](regressions-beside-the-credit.md) with the credit and the downlink's budget.
 - [The full size, on 125 machines](full-size.md).
 - [What the fixes cost](what-the-fixes-cost.md), on paired seeds.

@@ -61,7 +61,7 @@ The room now goes by the link. A unit test shows that; the benchmark was not run
 
 ## Results
 
-Release builds of 9ef0a9f2 and 7f5dd167 took three turns each on a quiet 32-core EPYC. [The manual](../docs/performance.md#cpu) has every run. The earlier ratios are of another machine, and other work lies between the two commits.
+Release builds of 9ef0a9f2 and 7f5dd167 took three turns each on a quiet 32-core EPYC. [The figures of wire version 5](figures-of-wire-version-5.md#cpu-at-7f5dd167) have every run. The earlier ratios are of another machine, and other work lies between the two commits.
 
 | ratio to 9ef0a9f2 | 97ba9d5c | 7f5dd167 | target |
 |---|--:|--:|--:|

@@ -6,7 +6,7 @@ Custody, signing, the data path and the sending of blocks under load were all re
 
 *Old* is the last release, 02005d91. *A* is d111927b, and *B* is 4e2c2e78, six commits later. All are release builds, on a 32-core EPYC virtual machine with 128 GB.
 Later commits, among them the quota for slices and changes to repair and to old blocks' requests, were not timed here. Every run is listed, and no seed had been used for tuning.
-Times are in seconds. [Performance](../docs/performance.md) has the definitions and the limits.
+[The release's own figures](#the-release) are at the end. Times are in seconds. [Performance](../docs/performance.md) has the definitions and the limits.
 
 ## Real processes
 
@@ -114,3 +114,221 @@ The last release and 0cce37a0 took turns on the quiet EPYC, with their data in m
 | new | 8071 | 0.419 | 0.486 | 1.142 | | 2.438 | 7.16 |
 
 The last run misses the limit of 0.45, and has not been traced. Six earlier seeds, on two earlier builds, had given 0.35 to 0.40.
+
+## The release
+
+These figures stood in the manual until 0.2.0. They are of a release build of cc0907cd, and a figure in bold misses its limit. Rows marked † are of the later fixes to [seeding and refusals](seeds-that-waited.md) or [streams](streams-on-full-links.md).
+Its runs [on separate machines](wire-3-on-machines.md) and [on one machine](real-nodes-beside-02005d91.md) have entries of their own.
+
+### Where the link is no limit
+
+Four real validators on loopback publish 40 blocks of 16 MB in turn, two at a time: the workload of `bench/throughput/run.py target/release/swell --data /dev/shm`.
+A cell has Gbit/s a node, and CPU-ms a MB. The project requires 5 and 5. [The journal](cache-misses-and-lone-packets.md#what-bounds-it-now) says what bounds them.
+
+| three runs each | 02005d91 | cc0907cd |
+|---|---|---|
+| the EPYC | 0.52 to 0.76; 12.4 to 17.1 | **1.9 to 2.7; 5.7 to 6.9** |
+| a Xeon of 32 cores with GFNI, nearly idle | 1.03 to 1.05; 8.9 to 9.1 | 7.5 to 7.6; 3.3 |
+| eight of its cores | 0.93 to 0.97; 9.5 to 9.7 | **3.8 to 4.2**; 3.2 |
+
+That Xeon's speed [varies with its host](real-nodes-beside-02005d91.md). When 02005d91 moves only 0.6 Gbit/s on it, expect this release to **miss both limits**.
+
+Other sizes and interfaces have one short run each, on the EPYC. With the handle, the nodes share one process: `cargo bench --workspace --bench throughput`.
+
+| `--mb` | HTTP | on a disk | `--one-core` | `--cli` | the handle |
+|--:|--:|--:|--:|--:|--:|
+| 0.1 | 0.12; 53 | 0.12; 51 | 0.17; 34 | 0.03; 72 | 0.13; 40 |
+| 1 | 0.69; 11.2 | 0.75; 10.5 | 0.77; 7.6 | 0.29; 13.2 | 0.81; 9.1 |
+| 16 | 2.53; 6.6 | 2.69; 5.6 | 1.58; 3.9 | 1.36; 6.4 | 3.40; 6.0 |
+| 128 | 3.37; 5.4 | 3.53 (2.27 saved); 4.8 | 1.09; 5.6 | 2.29; 5.2 | 5.94; 4.8 |
+
+### Beside other systems
+
+Twelve real processes run for a minute on kernel links of 100 to 500 Mbps, with the world's delays and 400 ms slots ([method](../bench/peers/README.md#sustained-load), [every run](peers-under-load.md)).
+Several networks ran at once on a 32-core EPYC, with data in memory. Load is block bytes as a share of the slowest link; it is carried if p99 stays within 2 s.
+Each peer has its best run and settings, and Swell one run with defaults. Cells are without loss; with 5%.
+
+| system | p99 at 20% load, s | at 72% | highest load carried |
+|---|--:|--:|--:|
+| Swell | 0.27; 0.36 | 0.55; 0.62 | 80%; 80% |
+| Turbine, without repair and excused 5% of deliveries | 0.38; 0.39 | | 45%; 45% |
+| commonware, tuned and in slices | 0.29; 1.04 | 1.10; 2.45 | 72%; 45% |
+| commonware, as shipped | 0.42; 1.03 | | 35%; 28% |
+| gossipsub, in pieces | 0.84; 2.88 | | 35%; under 20% |
+| everybody proposes: Swell | **0.24**; 0.34 | **0.43**; 0.70 | 80% or more; **72%** |
+| everybody proposes: commonware's plain broadcast | 0.19; 0.88 | 0.39; 0.99 | 80% or more, in both |
+
+- Twice Turbine's load is **missed: 1.8 times.** Turbine's 45% is from a busy Xeon; at 40% it needs next to no repair.
+- Half of tuned commonware's p99 at 72% holds narrowly: 0.49, and 0.43 on a second seed.
+- No slower than any at 20% is **missed beside the plain broadcast without loss.** With one proposer it is a tie: on a second seed Swell takes 0.308 s, and commonware 0.306.
+
+### Full links
+
+These are simulated, with 60 to 100 validators and two fresh seeds each. Every block was delivered.
+
+| scenario in `load/` | worst third, s | limit | download |
+|---|---|--:|--:|
+| full-links: 1 MB every 100 ms, 80% load | 0.34, 0.36 | 0.42 | 1.16 |
+| full-links-storm | 0.37, 0.39 | 0.54 | 1.21 |
+| short-slots-storm: 3.6 MB every 400 ms | 0.56, 0.62 | 0.65 | 1.19 |
+| large-blocks: 16 MB every 1.6 s | 1.66, 1.68 | 1.75 | 1.14 |
+| fast-chain: 16 MB every 200 ms, one seed † | **0.45** | 0.44 | 1.15 |
+| the same among 12, ten seeds | 0.41 to 0.48, and one **0.51** | 0.50 | 1.17 to 1.25 |
+| fast-chain-storm | 0.45, 0.50 | 0.60 | 1.20 |
+| small-blocks: 100 kB on 1 Gbps | 0.17, 0.17 | 0.19 | 2.4 |
+
+#### Overload and faults under load
+
+Simulated, on fresh seeds.
+
+| scenario in `overload/` | figure, s | each seed | limit |
+|---|---|---|--:|
+| a-burst: 20 s at 100%, then 55% | p99 from 26 s after it | 0.96, 0.99 | 1.2 |
+| a-healed-partition | p99 from 5 s after it | 0.84, 0.88 | 1.2 |
+| a-crash-at-peak | p99 from 2 s after it | 0.31, 0.34 | 0.55 |
+| | the slowest pair | 0.88, 1.15 | 1.5 |
+| a-fifth-withhold-at-peak | worst third | 0.42, 0.50 | 0.58 |
+| a-tenth-come-back-empty | worst third | 0.43, 0.47 | 0.65 |
+| a-third-colludes-at-half-load, on two seeds known to be hard † | worst third | 1.26, 1.68 | 2.0 |
+
+The burst delays blocks by up to 7.7 s, or 1.5 s if the chain keeps to the advised size. [Checks](../docs/scenarios.md#how-the-checker-reads-the-promises) of deadlines that the links cannot meet were not judged: P2a, P2e and P5c in the burst, and P2c after the partition and in `a-tenth-come-back-empty`. No other promise was broken.
+
+A chain that keeps ignoring the advice has blocks refused. These runs have 16 validators on 2 Mbps, slots of 1 s and three seeds. The promise is 12 s.
+
+| offered load | refused | slowest pair of an accepted block, s |
+|---|---|---|
+| 110% | 16 or 17 of 60 | 10.1, 11.0, 11.6 |
+| 160% | 21 of 40 | 6.4, 8.4, 8.6 |
+| 320% | 19 of 25 | **13.1, 13.6, 17.5** |
+| 320% from four proposers among 7, eight seeds | 71 to 75 of 100 | 10.4 to **12.9**, and one **24** |
+| 118% among 260 on 12 Mbps, slots of 150 ms, one seed † | 15 of 100 | **12.8** |
+
+### Streams
+
+16 MB is [streamed as it is built](../docs/embedding.md#streaming-a-block), and the clock starts at its last byte. These are 100 simulated validators, and the worse of two fresh seeds.
+
+| scenario in `streams/` | p50 | p99 of the worst third | limit | download | limit |
+|---|--:|--:|--:|--:|--:|
+| built-over-6-s | 0.12 | 0.22 | 0.30 | 1.22 | 1.25 |
+| built-over-2-s-storm † | 0.29 | **0.65** | 0.50 | 1.27 | 1.3 |
+
+### Several proposers
+
+These are simulated, and each cell has the worst of its fresh seeds.
+
+| scenario in `proposers/` | seeds | worst third | limit | slowest pair | download |
+|---|--:|--:|--:|--:|--:|
+| sixteen: 1 MB each every 200 ms, among 60 | 2 | 0.26 | 0.42 | 0.30 | 1.15 |
+| sixteen-storm | 2 | 0.42 | 0.60 | 0.61 | 1.20 |
+| sixteen-at-home | 2 | 0.49 | 0.62 | 0.79 | 1.27 |
+| sixteen-every-50-ms | 2 | 0.23 | 0.35 | 0.31 | 1.22 |
+| everybody: 60 uneven blocks every 200 ms | 2 | 0.27 | 0.50 | 0.38 | 1.24 |
+| a-third-floods: the honest blocks, which take 0.46 to 0.50 with no flood | 3 | 0.46 | 0.70 | 0.56 | |
+
+**Uneven blocks that overfill single slots [take seconds](../docs/known-issues.md#several-proposers).**
+
+The rest was measured on four cores of a busy Xeon. The nodes are release builds on loopback, with their data in memory.
+
+| | result | method |
+|---|---|---|
+| an aggregate certificate at 1,000 validators | 315 bytes; verified in 2.2 ms | the least of 50 times, in the test `at_a_thousand_…` |
+| the DAG example, with four validators | 18 rounds and 36 to 37 MB certified a second | `examples/dag_mempool.py --rounds 100`, three runs |
+| a block of 2 kB, at each of twelve nodes | **0.8 ms of CPU.** It takes [about 8 kB of disk](../docs/storage.md#how-much-space) | `cargo bench --workspace --bench small_blocks -- 12 2000 50 30` |
+| blocks of 100 kB, two at a time | **0.12 to 0.15 Gbit/s, and 23 to 24 CPU-ms a MB** | `bench/throughput/run.py --mb 0.1 --blocks 600`, three runs |
+
+### Large sets
+
+From here on all figures are simulated, on one fresh seed (from 63001) unless a row has several, whose other cells then have the worst. Every block was delivered, and every proposer kept its cap.
+A run with fewer blocks than its file says so. These runs raise `validators.count` to 1,000, and have all their blocks:
+
+| scenario | worst third | limit | download | limit |
+|---|--:|--:|--:|--:|
+| load/full-links | 0.39 | 0.42 | 1.18 | 1.2 |
+| load/full-links-storm, on two seeds known to be hard † | 0.39, 0.43 | 0.54 | 1.22 | 1.25 |
+| load/fast-chain | 0.42 | 0.44 | 1.14 | 1.2 |
+| streams/built-over-6-s | 0.19 | 0.30 | 1.21 | 1.25 |
+| proposers/sixteen | 0.26 | 0.42 | 1.17 | 1.25 |
+
+In `scale/four-thousand` the slowest pair took 0.60 s (limit 1.0), and the most links were 361 (limit 400).
+`ten-thousand` has a p99 of 1.80 (limit 1.85), certificates within 3.2 s, and up to 652 links. Its busiest uplink has 2.23 times the median load.
+
+### The standard scenarios
+
+The download's limit is 1.3 where nobody crashes or lies, except in the last two rows. There too, no uplink may be twice as busy as the median; the most was 1.92.
+
+| scenario | p99 | limit | proposer | download |
+|---|--:|--:|--:|--:|
+| brief: 100 validators, 2 MB, 10 Mbps | 1.85 | 2.0 | 1.25 | 1.16 |
+| brief-storm, which its links bound | 1.98, 1.98, 1.98 | 2.0 | 1.34 | 1.18 |
+| scaled: 250 validators, 2 MB | 1.59 | 1.75 | 2.33 | 1.25 |
+| scaled-storm | 1.68, 1.69, 1.74 | 1.85 | 2.35 | 1.30 |
+| full-blocks: 64 validators, 16 MB | 1.63 | 1.9 | 2.33 | 1.25 |
+| thousand, 6 blocks | 1.73 | 2.0 | 2.36 | 1.24 |
+| tidewater: 1,000 validators, 16 MB, 10 blocks | 1.64, 1.66 | 1.70 | 2.28 | 1.19 |
+| tidewater-storm, 10 blocks | 1.73, 1.76 | 1.80 | 2.37 | 1.20 |
+| tidewater-crash, 6 blocks | 1.79 | 2.0 | 2.39 | 1.25 |
+| tidewater-liars, 6 blocks | 1.90 | 2.0 | 2.37 | 1.25 |
+| big-blocks: 128 MB, 2 blocks | 2.09 | 2.3 | 1.66 | 1.10 |
+| five-regions: 500 validators, 746 kB | 0.37, 0.37, 0.37 | 0.38 | 2.40 | 1.73 |
+| fast-rounds: 200 validators, 2 MB, 1 Gbps | 0.21 | 0.28 | 2.23 | 1.69 |
+
+### Realistic links
+
+| scenario | p99 | worst block | limit |
+|---|--:|--:|---|
+| real-links; wrong-hints | 1.59; 1.58 | 1.65 | 1.75 |
+| real-links-storm | 1.68 | 1.74 | 1.9 |
+| shared-links | **2.14, 2.28, 2.35** | 2.49 | 2.0 |
+| shifting-links, where halved links have later deadlines | no pair late | 3.08 | 99% on time |
+| changing-links | 1.62 | 1.69 | 2.0 |
+| wrong-estimate | 1.74 | 1.78 | no block over 2.0 |
+| the same in a storm; with queues of 5 ms | 1.79; 2.00 | 1.82; 2.17 | none over 2.6 |
+| cold-start, 2 blocks | 1.77 | 1.77 | 2.5 |
+| 4; 5; 7 validators | 1.70; 1.65; 1.64 | 1.70 | 2.0 |
+| the same, and one withholds | 1.83; 1.86; 1.78 | 1.86 | 3.2 |
+| proposers-serving-history, 4 blocks | 1.65 | 1.66 | 2.0 |
+| never-idle, its full blocks | 1.71 | 1.74 | 1.85 |
+| links/beside-tcp | 2.59 | 2.63 | 3.0 |
+| faults/late-block-overlap: the late block; the next | | 1.69; 2.44, **2.51, 2.52** | 1.9; 2.5 |
+
+`shared-links` misses because a node [cannot see who shares its uplink](the-link-controller.md). An operator who knows can set `max_up_mbps`.
+
+### Blocks that are not new
+
+These have 1,000 validators and 4 blocks of 16 MB. Bytes include all that went ahead, but not the mempool's own gossip.
+
+| scenario | assumes | p99 | limit | download | limit |
+|---|---|--:|--:|--:|--:|
+| compressible | zstd leaves 0.55, as of Ethereum's transactions | 1.09 | 1.25 | 0.66 | 0.85 |
+| items/compressible-storm | the same, in a storm | 1.13 | 1.80 | 0.69 | |
+| known | 70% was gossiped, and each validator lacks 2% of that | 0.83 | 1.05 | 0.46 | 0.6 |
+| ahead | the proposer had all but the last 250 ms of it over 6 s | 0.32 | 0.60 | 1.22 | 1.5 |
+| ahead-storm | the same, in a storm | 0.39 | 0.70 | 1.30 | 1.6 |
+| ahead-and-known | both | 0.35 | 0.60 | 0.43 | 0.65 |
+
+The simulator codes on one thread, and a node on four. With 64 validators and 4 blocks, `ahead-heavy-64` (40 MB) takes 0.53, and `items/alternating-ahead` 1.64, like a plain block.
+If all caches are empty, `known` takes 1.72. If a tenth are, the slowest of those takes 2.01, which is **0.36 s** more than with a plain block (limit 0.3).
+
+![p99 against the share known, and against the miss rate](../docs/items.svg)
+
+`bench/items-chart.py --validators 64 --blocks 5` draws the chart, from the last three blocks of the file's own seed.
+
+### Under attack
+
+The attackers collude.
+
+| scenario | p99 | worst block | limit |
+|---|--:|--:|--:|
+| attack-tenth | 1.86 | 1.97 | 2.0 |
+| attack-third | 2.42 | 2.55 | 2.8 |
+| attack-third-100 | 2.17 | 2.31 | 2.8 |
+| attack-third-late-turns, 10 blocks | 2.42 | 2.55 | 2.8 |
+| tidewater-attack, 2 blocks | 2.22 | 2.27 | 2.8 |
+| items/compressible-attack, 6 blocks | 1.83 | 1.91 | 2.8 |
+| ahead-attack, 10 blocks | 2.47 | 2.63 | 2.8 |
+| attacks/block-ahead-of-its-turn | 2.32 | 2.44 | 3.0 |
+
+Under `attack-third` an honest node uploads 5.9 times the block in each slot. [Other attacks](../docs/known-issues.md#late-blocks-under-attack) delay blocks for longer.
+The [search for attacks](../docs/simulator.md#the-search-for-attacks) found seven in about 2,000 runs, so expect more.
+
+TCP's share of a link and the time to catch up were not measured for this release. Real transactions and hostile followers were [measured only on earlier code](figures-of-wire-version-2.md).

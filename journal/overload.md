@@ -1,6 +1,6 @@
 # Overload, and catching up under load
 
-Figures are simulated, on one seed, unless they say otherwise. [Performance](../docs/performance.md#overload-and-faults-under-load) has the current ones.
+Figures are simulated, on one seed, unless they say otherwise. [The release's figures](figures-of-wire-version-3.md#overload-and-faults-under-load) are later.
 
 ## A healed partition
 

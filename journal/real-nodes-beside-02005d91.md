@@ -1,6 +1,6 @@
 # Real nodes beside 02005d91
 
-**The question.** What does cc0907cd do on real processes, beside the last release? This entry has every run. [The manual](../docs/performance.md) has the summary.
+**The question.** What does cc0907cd do on real processes, beside the last release? This entry has every run.
 
 The machine is a 32-core EPYC virtual machine (Zen 3, AVX2). 32 GB of its memory were touched beforehand. Both programs are release builds, and their data was in memory.
 They took turns, on the seeds 830411 to 830413, in that order in each table. *Stolen* is the time that the host withheld from all cores during the run, in seconds.

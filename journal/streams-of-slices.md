@@ -33,7 +33,7 @@ and the final comparison finds every lie. Slices are signed and cannot overlap i
 
 ## Numbers
 
-Simulated, with 100 validators on links of 100 to 500 Mbps and 16 MB blocks. Times are from the last byte. [Performance](../docs/performance.md#streams) has the table.
+Simulated, with 100 validators on links of 100 to 500 Mbps and 16 MB blocks. Times are from the last byte. [The release's figures](figures-of-wire-version-3.md#streams) have the table.
 
 Slices first had the limit of any blob. Built over 6 s, the block was then everywhere in 0.27 to 0.31 s, and in 0.36 s from Tokyo. Built over every slot of 2 s in a storm, it was not: the bare bytes take 64% of the slowest links, and a blob's margin
 for 5% loss (1.23), its proofs and resends take the rest. A backlog grew, lanes moved, and the download rose to 1.43.

@@ -91,7 +91,7 @@ Datagrams over 1,500 bytes were not built. The measure's MTU rules them out, as 
 
 ## Results
 
-These ran on one instance of the EPYC, but for the second row. [The manual](../docs/performance.md#where-the-link-is-no-limit) has a disk, one core, and the other sizes and interfaces.
+These ran on one instance of the EPYC, but for the second row. [The release's figures](figures-of-wire-version-3.md#where-the-link-is-no-limit) have a disk, one core, and the other sizes and interfaces.
 
 | | Gbit/s | CPU-ms a MB | memory, MB |
 |---|--:|--:|--:|
