@@ -71,6 +71,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Followers](followers.md): full nodes that get what validators can spare.
 - [Relay trees](relay-trees.md): followers are pushed every block, and feed each other.
 - [Ready without a place](bulletins.md), and compressed and small blocks for followers.
+- [Followers at full size](followers-at-full-size.md): 10,000 simulated, 200 real, and beside gossipsub.
 - [A follower with no chain](tips.md), and one that keeps more slots.
 - [One feed of blocks](the-feed.md): when a block enters it, and what a cursor is.
 - [Explaining a block](explaining-a-block.md) on a live node, and [clients that take too much](clients-that-take-too-much.md).
