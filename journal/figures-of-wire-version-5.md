@@ -36,9 +36,10 @@ Many have fewer blocks than their files, to save time. Times are in seconds. The
 | load/fast-chain | 60 | 909097 | 30 | 0.292 | 0.436 | 0.452 | 0.496 | 0.496 | 0 | 2.19 | 1.16 | Load |
 | load/small-blocks | 100 | 883735 | 60 | 0.070 | 0.166 | 0.170 | 0.184 | 0.184 | 0 | 2.86 | 2.42 |  |
 | proposers/sixteen | 60 | 893514 | 240 | 0.140 | 0.258 | 0.260 | 0.302 | 0.302 | 0 | 1.54 | 1.15 |  |
+| shifting-links | 250 | 908573 | 20 | 1.214 | 2.988 | 3.028 | 3.052 | 3.158 | 0 | 2.33 | 1.26 |  |
 
-Begun, and not finished: `attack-third`, `tidewater-crash`, `tidewater-liars`, `ahead-attack`, `shifting-links`.
-`shared-links` and `load/fast-chain` miss their limits, as they did [with wire version 3](figures-of-wire-version-3.md#the-release). One seed each shows no other change that seeds could not explain.
+Begun, and not finished: `attack-third`, `tidewater-crash`, `tidewater-liars`, `ahead-attack`.
+`shared-links` and `load/fast-chain` miss their limits, as they did [with wire version 3](figures-of-wire-version-3.md#the-release). `wrong-estimate` is 0.14 s slower than it was there, and `few-validators` 0.06 s. The seeds differ, and neither was traced.
 
 ## Shortly before d85caf12
 
