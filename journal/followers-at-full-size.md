@@ -11,7 +11,7 @@ Times are in seconds. Every row is one run, on a machine of 32 cores with a load
 | within 0.6 s, with full blocks | held at 10,000, at an eighth of the size: 0.58. **One of the two blocks took 0.64** |
 | within 0.3 s, with 100 kB | **not known at 10,000** |
 | nothing lost, and back within 12 s, when 30% die or a tenth withhold | held at 1,000 simulated and 200 real, once mended. **Not known at 10,000** |
-| the validators' p99 moves under 3% | held beside 100 honest followers. **Missed beside hostile ones: 3.7%** |
+| the validators' p99 moves under 3% | held beside 100 honest followers. **Missed beside hostile ones: 3.5%** |
 | a download of 1.6 times the block; one core and 256 MB at 10 MB/s | held: 1.37 to 1.39; 0.15 cores and 130 MB |
 | half of gossipsub's p99 and download | held against a mesh of eight. **Missed against tuned gossipsub** |
 
@@ -117,9 +117,9 @@ An [earlier figure](bulletins.md) might have been noise. To measure the noise, w
 | 422 | 0.254 | 0.258 | 0.260 | 0.264 |
 | 423 | 0.256 | 0.254 | 0.258 | 0.272 |
 | 424 | 0.274 | 0.278 | 0.276 | 0.278 |
-| 425 | 0.284 | 0.288 | 0.280 | |
+| 425 | 0.284 | 0.288 | 0.280 | 0.292 |
 | 426 to 430 | 0.244, 0.242, 0.252, 0.264, 0.282 | 0.244, 0.242, 0.254, 0.264, 0.288 | | |
-| mean change | | +0.7% | +0.5% | **+3.7%** |
+| mean change | | +0.7% | +0.5% | **+3.5%** |
 
-The noise has a standard deviation of 0.9%, and was never over 2.1%. Hostile followers moved the p99 by 1.5 to 6.3%, or 4 to 16 ms, so the cost is probably real. With the three earlier seeds, the mean of all seven is 2.0%, and four are over 3%.
+The noise has a standard deviation of 0.9%, and was never over 2.1%. Hostile followers moved the p99 by 1.5 to 6.3%, or 4 to 16 ms, so the cost is probably real. With the three earlier seeds, the mean of all eight is 2.1%, and four are over 3%.
 We did not trace it. A run takes six minutes of a core, so CI has none.
