@@ -16,26 +16,26 @@ One machine of 32 cores is saturated by about 250 nodes, and it can only imitate
 
 | | must | measured | |
 |---|--:|--:|---|
-| `sixteen` on 25 machines | 0.45 | **0.57 to 8.1** | missed in six runs of six |
+| `sixteen` on 25 machines | 0.45 | **0.57 to 8.1** | missed in eight runs of eight |
 | `tidewater` | 1.72 | **2.28, 2.39** | missed |
 | `tidewater-storm` | 1.80 | **2.38, 2.10** | missed |
 | `full-links` among 1,000 | 0.45 | **never, never** | the set collapsed |
 | 2,000 followers, after the validators: short slots; full blocks | 0.3; 0.6 | 0.10; 0.51 | one run each, in which 30% died |
 | the validators' p99 beside that crowd | +3% | **+23%** | on shared cores, so it is not settled |
-| confirmed data lost in power cuts; second signatures | 0; 0 | 0; 0 | 180 cuts |
+| confirmed data lost in power cuts; second signatures | 0; 0 | 0; 0 | 246 cuts |
 
 No run had a wrong byte or a crash. **These machines were worse than those of wire version 3,** which is [as slow on them](#the-machines-or-the-code).
 
 ## Method
 
-The product is d85caf12, in a release build with LTO. Its lab had one change: a follower behind NAT refused dials. Seeds begin at 77001. Every history was judged by `swell check`. All clusters together took 590 core-hours.
+Unless a row names another, the product is d85caf12, in a release build with LTO. Its lab had one change: a follower behind NAT refused dials. Seeds begin at 77001. Every history was judged by `swell check`. All clusters together took 603 core-hours.
 
 The machines were virtual, with EPYC processors that have GFNI, and an MTU of 1,500. Packets crossed through tunnels, which took over half as much CPU as the network threads. Caps, delays and loss were emulated in each process.
 *Steal* is the share of a machine's time that its host withheld. *Busy* includes steal. Both were read each second while blocks moved. *Outside* is the CPU as its host measured it, over half a minute near the run's end, which can include idle time.
 
 ## `sixteen`
 
-25 validators on 25 machines of 8 cores, with 480 blocks. The last three runs had the 25 of 33 machines that had shown little steal. From the third on, 4 GB of memory had been touched first.
+25 validators on 25 machines of 8 cores, with 480 blocks. Runs 4 to 6 had the 25 of 33 machines that had shown little steal, and runs 7 and 8 had new ones, as they came. From the third on, 4 GB of memory had been touched first.
 
 | run | p50, s | p99, s | its thirds | the median machine's p99 | CPU-ms a block | median busy | steal: median, worst | broken |
 |---|--:|--:|---|--:|--:|--:|--:|---|
@@ -45,16 +45,18 @@ The machines were virtual, with EPYC processors that have GFNI, and an MTU of 1,
 | 4 | 0.22 | 0.57 | 0.80, 0.50, 0.35 | 0.41 | 15 | 31% | 4%, 24% | |
 | 5 | 0.28 | 2.08 | 0.59, 6.29, 2.07 | 0.49 | 15 | 30% | 4%, 50% | P2a, P2e, P5c |
 | 6, with data in memory | 0.24 | 0.65 | 0.89, 0.61, 0.58 | 0.42 | 15 | 27% | 3%, 33% | |
+| 7, of 404eff6c | 0.29 | 6.23 | 2.32, 6.51, 6.58 | 0.76 | 18 | 37% | 6%, 45% | P2a, P2e, P5c |
+| 8, of 404eff6c | 0.27 | 1.72 | 0.97, 2.02, 1.75 | 0.58 | 17 | 37% | 6%, 29% | |
 
-Every pair was delivered. The outside figure, 3 to 5%, missed the 6 s of load.
+Every pair was delivered. The outside figure, 3 to 10%, mostly missed the 6 s of load.
 
 **The network thread is no longer full.** It used 0.55 cores on the median machine, and the p50 has halved since wire version 3.
 
-**A machine with 35% steal or more falls seconds behind,** and its socket often overflows. One machine of 25 has 4% of the pairs, and so decides the p99. Without their slowest machine, the last four runs take 0.68, 0.45, 0.51 and 0.47 s. So there is no margin even then. The median machine received 750 Mbit/s, and a few tunnels dropped 3 to 8%.
+**A machine with 30 to 35% steal or more falls seconds behind,** and its socket often overflows. One machine of 25 has 4% of the pairs, and so decides the p99. Without their slowest machine, runs 3 to 6 take 0.68, 0.45, 0.51 and 0.47 s. So there is no margin even then. The median machine received 750 Mbit/s, and a few tunnels dropped 3 to 8%.
 
 Three things are Swell's own:
 
-- **A block can wait 6 s at every node.** That happened to one block each in runs 1 and 5. Both proposers had spent 2.34 blocks of their cap, and the block arrived when the cap's 6.2 s ended. The first proposer had no steal, and the second had 50%. The simulator shows the same after [a short outage](stranded-blocks-and-starved-nodes.md#a-short-outage-spends-the-cap); we did not see where these seeds were lost.
+- **A block can wait 6 s at every node.** That happened to one block each in runs 1 and 5. Both proposers had spent 2.34 blocks of their cap, and the block arrived when the cap's 6.2 s ended. The first proposer had no steal, and the second had 50%. In run 7, one certificate took 6.7 s. The simulator shows the same after [a short outage](stranded-blocks-and-starved-nodes.md#a-short-outage-spends-the-cap); we did not see where these seeds were lost.
 - **Starved nodes delay healthy ones.** Between the machines that kept up, the p99 was 0.71 s in run 1 and 1.48 s in run 2. For one block of run 2, eleven nodes had no chunk for 3.2 s.
 - **A starved node catches up late.** In run 1, one finished 27 blocks from 3 to 5 s after the last publish, most of them 6.1 to 6.7 s after their own. We did not find the timer.
 
@@ -139,14 +141,15 @@ After most cuts, nodes first ran for 2 s with no peer, and were asked for what t
 | by the clock; `peers` | three were refused `O_DIRECT` | 60, of one, two, three or all | 5,554 | 0 | 627 | 4,944 | 0 |
 | told; `local` | all were, and three had 300 operations a second | 69, of three or all | 3,226 | 0 | 287 | 6,315 | 0 |
 | told; `peers`; a debug build of 39a0dbd9, after the later mends | all were | 51, of three or all | 3,340 | 0 | 309 | 4,627 | 0 |
+| the same, with a release build of 404eff6c | all were | 66, of three or all | 3,534 | 0 | 339 | 3,886 | 0 |
 | the control: told; `local` | syncs do nothing | 12, of all | 942 | all 1,526 reads failed | 81 | 1,000 | 15 |
 
 Against the promises:
 
 | promise | the record | |
 |---|---|---|
-| 1, never wrong | 27,802 gets and reads returned a block, and each had the bytes that were sent | held |
-| 5, custody | a node with no peer listed every chunk that it had confirmed, and returned the block, in 26,687 reads | held |
+| 1, never wrong | 38,210 gets and reads returned a block, and each had the bytes that were sent | held |
+| 5, custody | a node with no peer listed every chunk that it had confirmed, and returned the block, in 36,773 reads | held |
 | 6, one signature | no turn has two roots in the answers or the events, and nobody reported an equivocation | held |
 | 2, on time | every get that did not break off returned its block; the script times nothing | in part |
 | 3 and 4 | | not exercised |
