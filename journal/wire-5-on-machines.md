@@ -56,7 +56,7 @@ Every pair was delivered. The outside figure, 3 to 10%, mostly missed the 6 s of
 
 Three things are Swell's own:
 
-- **A block can wait 6 s at every node.** That happened to one block each in runs 1 and 5. Both proposers had spent 2.34 blocks of their cap, and the block arrived when the cap's 6.2 s ended. The first proposer had no steal, and the second had 50%. In run 7, one certificate took 6.7 s. The simulator shows the same after [a short outage](stranded-blocks-and-starved-nodes.md#a-short-outage-spends-the-cap); we did not see where these seeds were lost.
+- **A block can wait 6 s at every node.** That happened to one block each in runs 1 and 5. Both proposers had spent 2.34 blocks of their cap, and the block arrived when the cap's 6.2 s ended. The first proposer had no steal, and the second had 50%. In run 7 a third had spent as much, and its certificate took 6.7 s. The simulator shows the same after [a short outage](stranded-blocks-and-starved-nodes.md#a-short-outage-spends-the-cap); we did not see where these seeds were lost.
 - **Starved nodes delay healthy ones.** Between the machines that kept up, the p99 was 0.71 s in run 1 and 1.48 s in run 2. For one block of run 2, eleven nodes had no chunk for 3.2 s.
 - **A starved node catches up late.** In run 1, one finished 27 blocks from 3 to 5 s after the last publish, most of them 6.1 to 6.7 s after their own. We did not find the timer.
 
