@@ -75,3 +75,19 @@ Release builds of 9ef0a9f2 and 7f5dd167 took turns on a 32-core EPYC virtual mac
 
 Each network ran beside idle ones. The host took the most CPU from the last run. The bare node's figures are single runs on another machine.
 Part of the gain in `small-blocks` and `sixteen` is the emulated link's.
+
+## The targets for messy links, on 404eff6c
+
+One simulated run of each file in `scenarios/targets`, with a release build. Every pair was delivered.
+
+| scenario | seed | p50 | p99 | worst third | slowest pair | broken |
+|---|--:|--:|--:|--:|--:|---|
+| a-giant-among-small-blocks | 672740 | 0.21 | 1.74 | 1.85 | 2.02 | Load |
+| a-quarter-gigabyte | 682252 | 0.29 | 0.82 | 0.89 | 1.66 | Load |
+| after-a-brown-out | 670502 | 0.22 | 6.44 | 6.82 | 6.91 | Load, P2a, P2e, P5c |
+| an-ordinary-bad-day | 675418 | 0.56 | 1.12 | 1.17 | 1.25 | |
+| four-uneven-proposers | 1 | 0.23 | 1.48 | 1.76 | 2.50 | Load |
+| one-city | 684832 | 0.022 | 0.040 | 0.040 | 0.058 | |
+| racks-and-a-thin-ocean | 679160 | 1.11 | 2.28 | 2.57 | 3.09 | Load, P2a |
+| restarts-on-busy-links | 669388 | 0.34 | 0.82 | 0.91 | 1.02 | P2c |
+| whole-slots | 662952 | 0.11 | 0.37 | 0.41 | 1.00 | Load; a whole slot took 0.51 |

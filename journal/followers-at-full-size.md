@@ -9,7 +9,7 @@ Times are in seconds. Every row is one run, on a machine of 32 cores with a load
 |---|---|
 | p99 within 0.3 s of the validators', with 1 MB | held at 10,000: 0.04 |
 | within 0.6 s, with full blocks | held at 10,000, at an eighth of the size: 0.58. **One of the two blocks took 0.64** |
-| within 0.3 s, with 100 kB | **not known at 10,000** |
+| within 0.3 s, with 100 kB | **not known at 10,000:** the one run ended with no result after its warm-up, which took an hour |
 | nothing lost, and back within 12 s, when 30% die or a tenth withhold | held at 1,000 simulated and 200 real, once mended. **Not known at 10,000** |
 | the validators' p99 moves under 3% | held beside 100 honest followers. **Missed beside hostile ones: 3.5%** |
 | a download of 1.6 times the block; one core and 256 MB at 10 MB/s | held: 1.37 to 1.39; 0.15 cores and 130 MB |
