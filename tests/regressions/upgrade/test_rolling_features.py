@@ -67,6 +67,17 @@ def dropped(node, reason):
     return node.status()["counters"]["dropped"][reason]
 
 
+def agreed(node):
+    return node.status()["counters"]["incidents"]["rehearsal"]
+
+
+def check_new_messages(node, is_upgraded):
+    """A peer sends them on a timer, so a link that has only just opened has yet to carry any."""
+    assert happens(lambda: dropped(node, "unknown_message") > 0, 2)
+    assert happens(lambda: dropped(node, "unknown_section") > 0, 2)
+    assert not is_upgraded or happens(lambda: agreed(node) > 0, 2)
+
+
 def peers_of(node):
     status = node.status()
     return {it["key"]: it for it in status["peers"] + status["upstreams"]}
@@ -85,11 +96,9 @@ def check_stage(net, upgraded):
             assert seen[other.key]["address"] == other.address
             assert seen[other.key]["build"].startswith("0.")
         if any(other in upgraded for other in others):
-            assert dropped(node, "unknown_message") > 0 and dropped(node, "unknown_section") > 0
+            check_new_messages(node, node in upgraded)
         if node in upgraded:
-            agreed = node.status()["counters"]["incidents"]["rehearsal"]
-            assert agreed > 0 or not any(other in upgraded for other in others)
-            assert agreed == 0 or upgraded != {net[0]}
+            assert agreed(node) == 0 or upgraded != {net[0]}
 
 
 @pytest.mark.seconds(60)
