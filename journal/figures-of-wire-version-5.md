@@ -23,6 +23,7 @@ Many have fewer blocks than their files, to save time. Times are in seconds. The
 | wrong-hints | 250 | 899054 | 6 | 1.364 | 1.608 | 1.626 | 1.632 | 1.698 | 0 | 2.05 | 1.24 |  |
 | shared-links | 250 | 911912 | 10 | 1.592 | 2.186 | 2.198 | 2.220 | 2.232 | 0 | 2.34 | 1.35 | P2a |
 | attack-tenth | 250 | 880080 | 20 | 1.622 | 1.902 | 1.936 | 2.008 | 2.022 | 0 | 2.37 | 1.62 |  |
+| attack-third | 250 | 887553 | 20 | 1.872 | 2.332 | 2.398 | 2.536 | 2.572 | 0 | 2.39 | 1.73 |  |
 | attack-third-100 | 100 | 909448 | 20 | 1.756 | 2.192 | 2.306 | 2.406 | 2.406 | 0 | 2.38 | 1.52 |  |
 | tidewater | 1000 | 909865 | 5 | 1.538 | 1.650 | 1.654 | 1.656 | 1.672 | 0 | 2.28 | 1.18 |  |
 | tidewater-storm | 1000 | 896938 | 5 | 1.634 | 1.726 | 1.738 | 1.742 | 1.744 | 0 | 2.37 | 1.19 |  |
@@ -36,10 +37,13 @@ Many have fewer blocks than their files, to save time. Times are in seconds. The
 | load/fast-chain | 60 | 909097 | 30 | 0.292 | 0.436 | 0.452 | 0.496 | 0.496 | 0 | 2.19 | 1.16 | Load |
 | load/small-blocks | 100 | 883735 | 60 | 0.070 | 0.166 | 0.170 | 0.184 | 0.184 | 0 | 2.86 | 2.42 |  |
 | proposers/sixteen | 60 | 893514 | 240 | 0.140 | 0.258 | 0.260 | 0.302 | 0.302 | 0 | 1.54 | 1.15 |  |
+| tidewater-liars | 1000 | 905502 | 4 | 1.388 | 1.884 | 1.916 | 1.944 | 2.082 | 0 | 2.37 | 1.27 |  |
+| ahead-attack | 250 | 892475 | 10 | 2.038 | 2.886 | 3.066 | 3.210 | 3.330 | 0 | 2.38 | 2.21 | P2a |
 | shifting-links | 250 | 908573 | 20 | 1.214 | 2.988 | 3.028 | 3.052 | 3.158 | 0 | 2.33 | 1.26 |  |
 
-Begun, and not finished: `attack-third`, `tidewater-crash`, `tidewater-liars`, `ahead-attack`.
+Begun, and not finished: `tidewater-crash`.
 `shared-links` and `load/fast-chain` miss their limits, as they did [with wire version 3](figures-of-wire-version-3.md#the-release). `wrong-estimate` is 0.14 s slower than it was there, and `few-validators` 0.06 s. The seeds differ, and neither was traced.
+**`ahead-attack` is a new miss:** its limit is 2.8, and wire version 3 took 2.47 on another seed. It was not traced either.
 
 ## Shortly before d85caf12
 
