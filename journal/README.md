@@ -97,6 +97,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [One node among 150 peers](one-node-among-150.md): played peers that can load a real node, and its capacity.
 - [Few and cheap turns](few-and-cheap-turns.md): why sending whole groups saves no CPU, what does, and two faults of the transport.
 - [A slower loopback](a-slower-loopback.md), traced to a thread and a rebuild, and a tick that the paths hide.
+- [The release beside earlier builds](the-release-beside-earlier-builds.md): 9ef0a9f2 and the first version, in alternating runs.
 - [A flat profile](a-flat-profile.md): what the compiler gains, and why a socket filter does not stop short junk.
 - [The advice on full cores](advice-on-full-cores.md): why an overloaded chain settles at a quarter of what they carry, and a rule that was not merged.
 - [Real nodes beside 02005d91](real-nodes-beside-02005d91.md): every run on one machine, and a saturated host.
