@@ -47,4 +47,10 @@ To pass that bound sooner, four validators each published 20 kB in every slot of
 |---|--:|--:|--:|--:|--:|--:|
 | anonymous memory of the first node, MB | 32 | 34 | 36 | 41 | 42 | 43 |
 
-The growth slowed from 1.2 to 0.4 MB a minute. That fits the tombstones, but does not show a plateau.
+The growth slowed from 1.2 to 0.4 MB a minute. That fits the tombstones, but does not show a plateau. So the same load ran for 35 minutes on 404eff6c, with 165,000 blocks, which is nine hours of the soak's chain. The tables were full after seven minutes.
+
+| minutes | 5 | 10 | 15 | 20 | 25 | 30 | 35 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| anonymous memory of the largest node, MB | 38 | 41 | 43 | 45 | 45 | 46 | 46 |
+
+The last 15 minutes added 1 to 2 MB at each node, which is under 30 bytes a block. We take that for the allocator's fragmentation, but a leak so small is not ruled out. No follower took part in these runs.
