@@ -42,3 +42,13 @@ A model that wrote none of the changes compared each test, scenario and checker 
 - A signer's quorum by number is 65% of the validators, and not two thirds. The protocol of 9ef0a9f2 said so.
 
 The README only lost a known issue that is mended.
+
+## The rolling upgrade's race
+
+`test_a_network_under_load_rolls_…` failed once in CI, and was changed after `404eff6c`. Another model, which did not write the change, read it and the failed record. It did not run the test.
+
+**The test was wrong, and the new one is as strict.** The follower's link returned 2.2 s after its upstream had stopped, and the assertion came at most 85 ms later. The unknown messages leave every 250 ms.
+The 2 s before a named upstream is dialled again are as in `d85caf12`. `a4edfbba` changed only the search for unnamed sources.
+
+The same three counters must rise at the same nodes, now within 2 s. `agreed` had the same race, and has the same mend. The check that it stays 0 is unchanged.
+The validators' views of each other are still asserted with no wait, but only after the restarted node is ready and four more blocks have been carried, and they need no such timer.

@@ -106,3 +106,26 @@ The cause is not known. The same plan with an honest block takes 0.39 s, and 163
 | It times no node that was down in the last 6 s, and no block while over 35% are down. It judges no answer of a validator that has ever lied | These are the promise's assumptions, and not proofs |
 | P4 goes by the proposer's own counters if blocks overlap, provided that they add up to the link's | No, and [the link's total can pass the cap](the-counts-over-the-cap.md). A's 25 counts need no such trust |
 | R and A accept any refusal to publish | No. They do not count [lost turns](../docs/known-issues.md#lost-turns) |
+
+## Repeated on the last code
+
+A second model, which also wrote none of the code, repeated the runs on a release build of 404eff6c, with seeds 474192 to 474195. There were 27 jobs, each on cores of its own out of 32, and none was run twice.
+
+**24 pass and 3 fail. No job reported a wrong byte, a false verdict, lost confirmed data, a second signature or an abort.**
+
+| | jobs that pass | counts |
+|---|---|---|
+| R | 14 of 15 | 119,959 replies with bytes, 50,791 verdicts, 45,721 reads of confirmed data, 13,592 certificates, 4,731 signed turns, 50,713 blocks of feeds |
+| T | 5 of 5 | `upload-cap` has a p99 of 1.91 s, and its followers 2.72 s |
+| C | 2 of 3 | 60 imitated cuts, 40 with unflushed writes: 51,170 chunks, 259 sets, 20 refused second blocks. The same build lost nothing in [66 real cuts](wire-5-on-machines.md#real-power-cuts) |
+| A | 1 of 2 | 6,565 replies with bytes, 3,404 of confirmed data; `cap` has a p99 of 1.85 s |
+| H | 2 of 2 | four histories |
+
+**The audit's `liars` missed its times,** at 66% load on cores that were 78% busy. The p99 is 4.84 s, against 2.96 s before, and the slowest pair took 15.7 s. Of 2,209 verdicts 4 did not come in time, and one of 299 readers was told *missing* after 13 s. This is the known issue, with a worse p99 in one run.
+
+**Power cuts with a full disk stopped after 44 s.** After a cut, the script waits 40 s for the node to be ready or to say `disk_failing`. It said `file_fault`, which the manual also gives for a full disk.
+So the script probably accepts too little, but it kept no log to show which file was refused. It had printed no loss. It prints second signatures only at its end, so **this trial gives no verdict on this build.** The store's code is that of d85caf12, which passed it.
+
+**`test_full_links_under_faults` failed with seed 474192.** A validator on 2 Mbps lost its disk at 67 s, and the load ended at 108 s. It fetched about one block a second throughout, and was ready at 241 s.
+Its feed gave no block until then, since [a node that catches up holds it back](../docs/feed.md#order). The test sees progress only in the feed, and gave up after 60 s. The node was stopped as its feed began, so the record does not show that feed's end.
+`tests/check`, run on the kept record without the blocks' bytes, finds nothing broken. Both tests are unchanged.
