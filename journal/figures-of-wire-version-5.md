@@ -37,11 +37,11 @@ Many have fewer blocks than their files, to save time. Times are in seconds. The
 | load/fast-chain | 60 | 909097 | 30 | 0.292 | 0.436 | 0.452 | 0.496 | 0.496 | 0 | 2.19 | 1.16 | Load |
 | load/small-blocks | 100 | 883735 | 60 | 0.070 | 0.166 | 0.170 | 0.184 | 0.184 | 0 | 2.86 | 2.42 |  |
 | proposers/sixteen | 60 | 893514 | 240 | 0.140 | 0.258 | 0.260 | 0.302 | 0.302 | 0 | 1.54 | 1.15 |  |
+| tidewater-crash | 1000 | 881865 | 4 | 1.434 | 1.764 | 1.770 | 1.784 | 1.824 | 0 | 2.39 | 1.30 |  |
 | tidewater-liars | 1000 | 905502 | 4 | 1.388 | 1.884 | 1.916 | 1.944 | 2.082 | 0 | 2.37 | 1.27 |  |
 | ahead-attack | 250 | 892475 | 10 | 2.038 | 2.886 | 3.066 | 3.210 | 3.330 | 0 | 2.38 | 2.21 | P2a |
 | shifting-links | 250 | 908573 | 20 | 1.214 | 2.988 | 3.028 | 3.052 | 3.158 | 0 | 2.33 | 1.26 |  |
 
-Begun, and not finished: `tidewater-crash`.
 `shared-links` and `load/fast-chain` miss their limits, as they did [with wire version 3](figures-of-wire-version-3.md#the-release). `wrong-estimate` is 0.14 s slower than it was there, and `few-validators` 0.06 s. The seeds differ, and neither was traced.
 **`ahead-attack` is a new miss:** its limit is 2.8, and wire version 3 took 2.47 on another seed. It was not traced either.
 

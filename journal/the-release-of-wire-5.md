@@ -63,3 +63,7 @@ On a release build of d85caf12, once each, on four cores of a host with a load o
 `cargo install --git` needs the package's name, `swell-cli`, since the repository has eleven packages with programs. The manual now gives the command.
 
 One release build was made, by that command from a local clone. Outside the checkout, four of its nodes moved 5 MB, and `swell root` agreed with `publish`. `scripts/check-package` then packed the same program, installed the Debian package, and moved a block each way. So the packed program had the lab, which `scripts/package` leaves out when it builds its own. An upgrade from the earlier package, and a live systemd, were not tried.
+
+## The README's commands
+
+Both passed in a fresh clone of a565385f, whose product is that of 404eff6c. The testnet broke no promise, and `cargo test` passed 2,957 tests.
