@@ -18,6 +18,8 @@ EARLIER = {
     4: ("2e02cc78", "SWELL_FORMAT_4"),
     5: ("9ef0a9f2", "SWELL_FORMAT_5"),
 }
+# The last release, beside which the program must run during a rolling upgrade. It writes disk format 6.
+RELEASE = ("2fc3de4f", "SWELL_FORMAT_6")
 
 
 def _made(name, make):
@@ -44,11 +46,19 @@ def swell():
     return _named_or_made("SWELL", make)
 
 
-@functools.cache
-def earlier(disk_format):
-    commit, variable = EARLIER[disk_format]
+def _of_commit(commit, variable):
     script = REPOSITORY / "scripts/build-earlier"
     return _named_or_made(variable, lambda: run(script, commit).strip())
+
+
+@functools.cache
+def earlier(disk_format):
+    return _of_commit(*EARLIER[disk_format])
+
+
+@functools.cache
+def release():
+    return _of_commit(*RELEASE)
 
 
 @functools.cache

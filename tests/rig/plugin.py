@@ -46,6 +46,12 @@ def format_5():
     return builds.earlier(5)
 
 
+@pytest.fixture(scope="session")
+def release():
+    """The last release, which has the same wire version and disk format 6."""
+    return builds.release()
+
+
 @pytest.fixture(scope="session", params=list(builds.EARLIER), ids="format_{}".format)
 def earlier(request):
     """The case runs once with the build of each earlier disk format."""
