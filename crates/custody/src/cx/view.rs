@@ -32,6 +32,8 @@ pub struct View {
     pub(crate) is_unreached: bool,
     /// True if the chain has told this node a slot that is a jump beyond its peers'. It may take their blocks for expired.
     pub(crate) is_ahead: bool,
+    /// True if this node's wall clock is beyond the live slots of an honest peer, and of more peers than are level with it.
+    pub(crate) is_clock_ahead: bool,
     /// True if no validator admits this node any more, so that it hears of no block.
     pub has_left: bool,
     /// A slot that an honest peer is in by now. This node is behind if that is beyond its live slots.

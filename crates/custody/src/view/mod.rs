@@ -114,6 +114,7 @@ impl Monitor {
         let confirmed_epoch = view.confirmed_epoch.filter(|_| is_behind || is_outvoted);
         Standing {
             is_behind,
+            is_clock_ahead: view.is_clock_ahead,
             is_outvoted,
             confirmed_epoch,
             unknown_set_from: view.unknown_set_from,

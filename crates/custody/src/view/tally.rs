@@ -92,9 +92,10 @@ impl<'a> Deref for Tally<'a> {
 impl Tally<'_> {
     pub fn conclude(&self, local: Local) -> View {
         let (now, members) = (self.now, self.members);
-        let rosters = self.rosters();
+        let (rosters, is_clock_ahead) = (self.rosters(), self.is_clock_ahead());
         View {
-            is_supported: self.has_started && self.is_supported() && !self.is_clock_ahead(),
+            is_supported: self.has_started && self.is_supported() && !is_clock_ahead,
+            is_clock_ahead,
             is_partitioned: self.is_partitioned(),
             is_unreached: self.is_unreached,
             is_ahead: self.is_told_ahead(),

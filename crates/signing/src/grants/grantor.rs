@@ -195,9 +195,12 @@ impl Grantor {
     }
 
     /// Confirms a grant, and withholds from later holders what can be signed in that slot.
+    /// A process that may not renew the grant still confirms it, so that the holder can use the rest of its lease.
     pub fn on_confirm(&mut self, cx: &mut Cx, peer: PeerId, slot: Slot) {
-        if let Some(asker) = self.askers.get(&peer).filter(|it| it.is_granted)
+        if let Some(asker) = self.askers.get(&peer)
             && let Some(grant) = self.grants.get_mut(&asker.key)
+            && (asker.is_granted
+                || (self.authority == Authority::None && grant.holder == asker.claim.holder))
         {
             grant.heard_in = grant.heard_in.max(slot);
             let millis = (cx.now - self.started_at).as_millis() as u64;

@@ -174,31 +174,17 @@ impl Grants {
         voters.is_some_and(|it| it.leaves_no_quorum(has_passed))
     }
 
-    /// True if this process has not lost `slot` in a pause that it has not noticed.
-    pub fn is_unpaused(&self, now: Time, slot: Slot, members: &Membership) -> bool {
-        self.is_confirmed(slot, members)
-            || self.confirmations.steady_since(now, slot, members).is_some_and(|since| {
-                self.is_quorum(slot, members, |peer, it| {
-                    it.lease_end >= since + LEASE
-                        || self.confirmations.reach(peer, slot, members).is_some()
-                })
-            })
-    }
-
     /// True if enough voters, or in a large set an anchor, have confirmed `slot`.
-    fn is_confirmed(&self, slot: Slot, members: &Membership) -> bool {
+    pub fn is_confirmed(&self, slot: Slot, members: &Membership) -> bool {
         let voters = members.epoch_of(slot).and_then(|it| self.voters.get(&it.first_slot()));
         if members.follows_clock() {
             return true;
         } else if self.is_sampled(slot, members) {
-            return self
-                .held
-                .keys()
-                .any(|&it| self.confirmations.reach(it, slot, members).is_some());
+            return self.held.keys().any(|&it| self.confirmations.reach(it, slot, members));
         }
         let Some(voters) = voters else { return true };
         let confirms = |peer, it: &Held| {
-            self.confirmations.reach(peer, slot, members).is_some()
+            self.confirmations.reach(peer, slot, members)
                 && !taken::covers(taken::of(&it.offer, true), slot, true, members)
         };
         let has_confirmed = |peer| self.held.get(&peer).is_some_and(|it| confirms(peer, it));
@@ -218,8 +204,11 @@ impl Grants {
         let is_wanted =
             pause::signable(members).any(|it| is_turn(it) && !self.is_confirmed(it, members));
         let mut room = if is_sampled { ANCHORS } else { usize::MAX };
-        for (&peer, _) in self.held.iter().filter(|(_, it)| it.is_renewed) {
-            if (is_wanted && room > 0) || self.confirmations.lacks_clock(peer) {
+        let linked = cx.linked;
+        let is_in_doubt = |peer| linked.contains(&peer) && self.refusals.is_in_doubt(peer);
+        for (&peer, _) in self.held.iter().filter(|(peer, it)| it.is_renewed || is_in_doubt(**peer))
+        {
+            if (is_wanted && room > 0) || (is_sampled && self.confirmations.lacks_clock(peer)) {
                 // An anchor that has yet to answer may be down, so the next tick asks others.
                 room = room.saturating_sub(self.confirmations.ask(cx, peer).into());
             }
@@ -353,6 +342,10 @@ impl Grants {
         let (now, members) = (cx.now, cx.members);
         self.forget_lapsed(now, members);
         let terms = self.terms.remove(&peer).unwrap_or_default();
+        // A voter that was in doubt may have left a `Confirm` unanswered.
+        if self.refusals.is_in_doubt(peer) {
+            self.confirmations.forget_link(peer);
+        }
         self.refusals.on_answer(peer, terms);
         match terms {
             Terms::Granted { offer } if said.nonce == self.nonce => {
@@ -476,7 +469,7 @@ impl Grants {
             && !members.follows_clock()
             && self.are_held(now, slot, members)
             && self.leave_free(slot, false, members)
-            && self.is_unpaused(now, slot, members)
+            && self.is_confirmed(slot, members)
         {
             cx.claimant.on_holding(slot);
         }

@@ -8,8 +8,6 @@
 //! - A told slot shows nothing. So the process signs a slot only if it has asked its voters in a slot in which that one
 //!   could be signed, and so many have [confirmed](Confirmations) their grants that the rest cannot give the key away. A
 //!   voter then withholds that slot from later holders. This rule reads no clock.
-//! - With too few voters in reach for that, the process goes by the clocks of those that answer. Its leases count if
-//!   one of these clocks has kept step with its own since they were renewed, and none has not.
 //!
 //! A slot can be signed one slot early, so the question goes out a slot before a known turn, and no block waits for it.
 
@@ -25,9 +23,6 @@ use crate::twins::LONGEST_PAUSE;
 
 /// Of the rounds that can be signed on each side of the current one, so many are searched for a turn.
 const MAX_ROUNDS: usize = 256;
-
-/// The voters' clocks count only after this long. If the network works, the other voters have spoken by then.
-const PATIENCE: Duration = Duration::from_millis(500);
 
 /// Compares the wall clock's slots with this process's own clock.
 #[derive(Clone, Copy, Debug)]
@@ -61,30 +56,18 @@ impl Pace {
 pub(crate) struct Confirmations {
     /// The slot of each link's unanswered question. It is the nonce too, since nobody is asked before it is told.
     asked: BTreeMap<PeerId, Slot>,
-    /// The slot of each voter's latest answer, and when that came.
-    confirmed: BTreeMap<PeerId, (Slot, Time)>,
+    /// The slot of each voter's latest answer.
+    confirmed: BTreeMap<PeerId, Slot>,
     /// A reading of the voter's clock on each link, and when it came.
     clocks: BTreeMap<PeerId, (Duration, Time)>,
-    /// When a voter's clock last showed that this process's had stood still.
-    paused_at: Option<Time>,
 }
 
 impl Confirmations {
-    /// When a voter has confirmed its grant in a slot in which `slot` could be signed, if it has.
-    pub fn reach(&self, peer: PeerId, slot: Slot, members: &Membership) -> Option<Time> {
+    /// True if a voter has confirmed its grant in a slot in which `slot` could be signed.
+    pub fn reach(&self, peer: PeerId, slot: Slot, members: &Membership) -> bool {
         // A chain may publish for a far round without telling it. Only the slot that it has told can show a pause.
         let slot = if could_sign(members.slot(), slot, members) { slot } else { members.slot() };
-        self.confirmed.get(&peer).filter(|it| could_sign(it.0, slot, members)).map(|it| it.1)
-    }
-
-    /// Since when this process's clock is known to have run, as of a moment at which it could sign `slot`.
-    pub fn steady_since(&self, now: Time, slot: Slot, members: &Membership) -> Option<Time> {
-        let has_answered =
-            |peer| self.reach(peer, slot, members).is_some_and(|at| now - at >= PATIENCE);
-        let since =
-            self.clocks.iter().filter(|it| has_answered(*it.0)).map(|(_, it)| it.1).min()?;
-        // Packets that have waited out a pause renew leases just after it.
-        Some(self.paused_at.map_or(since, |at| since.max(at + LONGEST_PAUSE)))
+        self.confirmed.get(&peer).is_some_and(|&it| could_sign(it, slot, members))
     }
 
     /// True until a link has shown its voter's clock.
@@ -95,8 +78,7 @@ impl Confirmations {
     /// A link has one question at a time, however fast the chain is. Says whether one has been sent.
     pub fn ask(&mut self, cx: &mut Cx, peer: PeerId) -> bool {
         let slot = cx.members.slot();
-        let is_known =
-            self.confirmed.get(&peer).is_some_and(|it| it.0 == slot) && !self.lacks_clock(peer);
+        let is_known = self.confirmed.get(&peer) == Some(&slot) && !self.lacks_clock(peer);
         let is_due = !is_known && !self.asked.contains_key(&peer);
         if is_due {
             self.asked.insert(peer, slot);
@@ -111,12 +93,12 @@ impl Confirmations {
             return None;
         }
         self.asked.remove(&peer);
-        self.confirmed.insert(peer, (slot, now));
+        self.confirmed.insert(peer, slot);
         let reading = (Duration::from_millis(millis), now);
         let first = self.clocks.entry(peer).or_insert(reading);
         let is_steady = reading.0.saturating_sub(first.0) < now - first.1 + LONGEST_PAUSE;
         if !is_steady {
-            (*first, self.paused_at) = (reading, Some(now));
+            *first = reading;
         }
         Some(is_steady)
     }
@@ -133,7 +115,7 @@ impl Confirmations {
 
     /// Voters cut back a slot that was false, so its confirmations reach no further than the true one.
     pub fn on_chain(&mut self, members: &Membership) {
-        self.confirmed.values_mut().for_each(|it| it.0 = members.slot().min(it.0));
+        self.confirmed.values_mut().for_each(|it| *it = members.slot().min(*it));
     }
 }
 

@@ -25,6 +25,10 @@ impl Refusals {
         self.0.iter().filter(move |(_, terms)| test(terms)).map(|it| *it.0)
     }
 
+    pub fn is_in_doubt(&self, peer: PeerId) -> bool {
+        self.0.get(&peer) == Some(&Terms::InDoubt)
+    }
+
     pub fn says_guarded(&self, peer: PeerId) -> bool {
         self.0.get(&peer) == Some(&Terms::Guarded)
     }

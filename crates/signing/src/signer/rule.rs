@@ -53,7 +53,7 @@ impl Signer {
             return Err(PublishError::AlreadySigned(slot, other));
         }
         let is_confirmed = || match self.arbiter() {
-            Arbiter::Peers => signed.is_some() || self.grants.is_unpaused(now, slot, members),
+            Arbiter::Peers => signed.is_some() || self.grants.is_confirmed(slot, members),
             Arbiter::Guard(_) | Arbiter::Chain => true,
         };
         self.check_role(now)?;
@@ -91,12 +91,12 @@ impl Signer {
             Arbiter::Guard(_) => self.has_asked(now) && (is_signed || !self.is_used(members, slot)),
             Arbiter::Chain => matches!(self.state, State::Inquiring(_)),
         };
-        let Standing { is_behind, is_outvoted, .. } = self.standing;
+        let Standing { is_behind, is_clock_ahead, is_outvoted, .. } = self.standing;
         is_allowed
             && self.claimant.intent() != Intent::None
             && self.claimant.shared.lease != GuardLease::Elsewhere
             && (is_signed || !self.claimant.has_called_unused(slot))
-            && !(is_behind || is_outvoted || members.is_in_unknown_set(slot))
+            && !(is_behind || is_clock_ahead || is_outvoted || members.is_in_unknown_set(slot))
             && members.has_set(slot)
     }
 

@@ -218,6 +218,8 @@ fn nothing_is_signed_out_of_step_or_after_a_sets_last_slot() {
         net.nodes[0].signer.on_standing(Standing { is_behind, is_outvoted, ..Standing::default() });
         assert!(!net.signs(10));
     }
+    net.nodes[0].signer.on_standing(Standing { is_clock_ahead: true, ..Standing::default() });
+    assert!(!net.signs(10));
 }
 
 #[test]

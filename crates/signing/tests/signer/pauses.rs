@@ -53,8 +53,7 @@ fn a_paused_process_signs_nothing_with_the_few_voters_that_it_has_kept() {
 }
 
 #[test]
-#[should_panic(expected = "both sign")]
-fn known_issue_paused_together_a_process_and_the_only_voter_in_its_reach_sign_no_told_slot() {
+fn paused_together_a_process_and_the_only_voter_in_its_reach_sign_no_told_slot() {
     assert!(signs_after_a_pause(4, false, &[1], true).is_empty(), "both sign");
 }
 
@@ -84,7 +83,7 @@ fn a_told_slot_needs_only_so_many_voters_that_the_rest_cannot_move_the_key() {
             net.begin(12);
             assert_eq!(net.signs(12), count == enough, "{count} of {size}");
             net.run(0.5);
-            assert_eq!(net.signs(12), count > 0, "{count} of {size} show their clocks");
+            assert_eq!(net.signs(12), count == enough, "{count} of {size}, after a wait");
         }
     }
 }

@@ -97,6 +97,9 @@ pub enum Priority {
 pub struct Standing {
     /// True if validators with over a third of the stake are beyond this node's live slots.
     pub is_behind: bool,
+    /// True if validators with over a third of the stake, and more than are level with this node, are before its live slots.
+    /// Only a node whose slots follow its clock can be ahead in this way.
+    pub is_clock_ahead: bool,
     /// True if so many validators use another set that one of them is honest.
     pub is_outvoted: bool,
     /// The first slot of an epoch that a quorum still uses, although this node is behind or outvoted.
