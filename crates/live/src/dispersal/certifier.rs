@@ -172,8 +172,18 @@ impl Certifier {
         }
     }
 
-    /// Acts on the receipts so far. They are weighed afresh each time, since the epoch may change.
+    /// When it is next time to ask for receipts.
+    pub fn ask_at(&self) -> Time {
+        self.asker.ask_at
+    }
+
+    /// Acts on the receipts so far, and asks for more if that is due.
     pub fn review(&mut self, cx: &mut Cx, overlays: &Overlays, peers: &Peers) {
+        self.weigh(cx, overlays, peers, true);
+    }
+
+    /// Acts on the receipts so far. They are weighed afresh each time, since the epoch may change.
+    pub fn weigh(&mut self, cx: &mut Cx, overlays: &Overlays, peers: &Peers, may_ask: bool) {
         let epoch = peers.members.epoch_of(self.header.slot);
         let is_over = self.certificate.is_some() && self.has_spread;
         let Some(epoch) = epoch.filter(|_| !is_over) else { return };
@@ -194,8 +204,9 @@ impl Certifier {
         let is_enough = if can_wait { weight.is_majority() } else { weight.includes_honest() };
         if is_enough && peers.members.may_certify(epoch, self.header.slot) {
             self.certify(cx, epoch);
-        } else if cx.now >= self.asker.ask_at
-            || (self.asker.attempts == 0 && 2 * signed > live.len())
+        } else if may_ask
+            && (cx.now >= self.asker.ask_at
+                || (self.asker.attempts == 0 && 2 * signed > live.len()))
         {
             let is_late = is_old(&self.header, peers) || self.age(cx.now) >= PATIENCE;
             for request in self.asker.choose(cx, &self.signers, contacts, peers) {

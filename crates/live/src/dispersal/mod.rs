@@ -44,7 +44,7 @@ const COLLECT_AGAIN: Duration = Duration::from_secs(2);
 /// address must put up with that, since its proposer may have no way to it.
 const COLLECTED_HEIGHTS: u64 = 8;
 
-/// Receipts are asked for so many blocks at each housekeeping, the newest. A height may have had
+/// Receipts are asked for so many blocks at each housekeeping. A height may have had
 /// thousands of rounds, and a question for each would close a link.
 const MAX_ASKING: usize = 16;
 
@@ -322,18 +322,25 @@ impl Dispersal {
             Vec::from_iter(peers.links.live().map(|peer| peers.links.room_for_old(peer)));
         rooms.sort_unstable();
         let most = rooms.get(rooms.len() / 2).map_or(MAX_ASKING, |room| (room / 2).min(MAX_ASKING));
-        let mut asking = 0;
+        let asking = self.to_ask_for(now, *peers.members.live_slots().start(), most);
         for (id, certifier) in self.own.iter_mut().rev() {
-            let is_due = certifier.is_due(now);
-            asking += usize::from(is_due);
-            let is_live = id.slot >= *peers.members.live_slots().start();
-            if !is_due || asking <= if is_live { MAX_ASKING } else { most.max(1) } {
-                certifier.review(cx, overlays, peers);
-            }
+            let may_ask = !certifier.is_due(now) || asking.contains(id);
+            certifier.weigh(cx, overlays, peers, may_ask);
         }
         for requests in self.requests.values_mut().filter(|it| !it.collected.is_empty()) {
             requests.pass_on(cx, overlays, peers);
         }
+    }
+
+    /// The due blocks whose questions go now. Those before `first_live` go only while there are under `most` in all: the
+    /// newest, and the one that has waited longest, so that each has its turn.
+    fn to_ask_for(&self, now: Time, first_live: Slot, most: usize) -> Vec<BlockId> {
+        let due = self.own.iter().rev().filter(|(_, it)| it.is_due(now));
+        let (live, old): (Vec<_>, Vec<_>) = due.partition(|(id, _)| id.slot >= first_live);
+        let room = most.max(1).saturating_sub(live.len()).min(old.len());
+        let (newest, others) = old.split_at(if room > 1 { room - 1 } else { room });
+        let longest = others.iter().min_by_key(|(_, it)| it.ask_at()).filter(|_| room > 1);
+        live.iter().take(MAX_ASKING).chain(newest).chain(longest).map(|it| *it.0).collect()
     }
 
     pub fn check_invariants(&self) {

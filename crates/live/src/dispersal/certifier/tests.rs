@@ -316,3 +316,38 @@ fn a_receipt_counts_only_if_its_signer_names_the_same_set() {
         assert_eq!(crate::dispersal::counts(&receipt_by(PROPOSER, &header, named), own), expected);
     }
 }
+
+/// A proposer among four whose many blocks are no longer live, and have the receipts of so many validators.
+fn with_old_blocks(signers: u32) -> (Rig, Vec<Header>) {
+    let mut rig = Rig::new(validators(0..4), 3);
+    let headers = Vec::from_iter((1..=60).map(|nth| header(MY_SLOT + 100 * nth)));
+    let World { cx, config, overlays, peers, epoch, .. } = &mut rig.world;
+    for header in &headers {
+        rig.dispersal.on_publish(cx, *header, peers);
+        for peer in (1..=signers).map(PeerId) {
+            let receipts = (header.id(), vec![receipt_by(peer, header, epoch)]);
+            rig.dispersal.on_receipts(cx, peer, receipts, config, overlays, peers);
+        }
+    }
+    rig.world.effects();
+    (rig, headers)
+}
+
+#[test]
+fn a_third_will_do_for_every_block_however_many_wait() {
+    let (mut rig, headers) = with_old_blocks(2);
+    assert_eq!(certificates(&rig.tend_at(PATIENCE)).len(), headers.len());
+}
+
+#[test]
+fn the_old_block_that_has_waited_longest_is_asked_for_beside_the_newest() {
+    let (rig, headers) = with_old_blocks(0);
+    let asking = |most| rig.dispersal.to_ask_for(START + PATIENCE, crate::Slot::MAX, most);
+    assert_eq!(asking(1), [headers[59].id()]);
+    let (mut rig, _) = with_old_blocks(0);
+    for (_, certifier) in rig.dispersal.own.iter_mut().skip(1) {
+        certifier.asker.ask_at += RETRY;
+    }
+    let asking = rig.dispersal.to_ask_for(START + PATIENCE, crate::Slot::MAX, 2);
+    assert_eq!(asking, [headers[59].id(), header(MY_SLOT).id()]);
+}
