@@ -5,21 +5,34 @@
 //! its own statements. So a stranger's wishes cost the validators one hop, on links that they have anyway.
 //!
 //! Nothing is queued for a child. It gets what it lacks of each key whenever its link has room.
+//!
+//! **Invariant.** All that a relay sends to a validator is paid from the upkeep that this node's own messages leave unused,
+//! and takes a small part of that link's window and of its allowance. So followers' wishes hold up no validator's message.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use swell_types::bucket::Bucket;
-use swell_types::seam::Links;
+use swell_types::seam::{Link, Links};
 use swell_types::{Config, FollowerId, Membership, PeerId, PublicKey, Time};
 
 /// Tips and bulletins each take so much of the 200 requests a second that a link allows.
 const PRICE_PER_S: f64 = 80.0;
+/// On a link between validators, each takes only so much.
+const VALIDATORS_PRICE_PER_S: f64 = 25.0;
 const BURST: Duration = Duration::from_millis(250);
 /// A child whose allowance is used up is looked at again after this long.
-pub const RETRY: Duration = Duration::from_millis(25);
+const RETRY: Duration = Duration::from_millis(25);
 /// A link with this many messages waiting is sent nothing.
 const MAX_BACKLOG: usize = 32;
+/// A link between validators is sent nothing once half of its window for background messages is in use.
+const VALIDATORS_MAX_BACKLOG: usize = 12;
+/// The part of the spare upkeep that one relay may take, since tips and bulletins each have one.
+const SHARE: f64 = 0.5;
+/// With nothing to spare, a relay still gets so many bytes a second: one short message in a few seconds.
+const LEAST_RATE: f64 = 100.0;
+/// What a message takes in a packet of its own, beyond its length.
+const PACKET_BYTES: usize = 80;
 /// The statements of keys that are not linked come through so many sources.
 const RELAYS: usize = 2;
 /// While a key is silent, one of those is replaced this often.
@@ -50,7 +63,7 @@ impl Node<'_> {
 pub struct Child<Sent> {
     /// Each key that it wants, and what it has been sent of that.
     pub wanted: BTreeMap<PublicKey, Sent>,
-    pub allowance: Bucket,
+    allowance: Bucket,
     is_clogged: bool,
     /// Its keys take turns from this one on.
     pub next: PublicKey,
@@ -60,6 +73,13 @@ impl<Sent> Child<Sent> {
     pub fn in_turn(&self) -> impl Iterator<Item = (&PublicKey, &Sent)> {
         self.wanted.range(self.next..).chain(self.wanted.range(..self.next))
     }
+}
+
+/// What a message costs.
+#[derive(Clone, Copy)]
+pub struct Cost {
+    pub price: usize,
+    pub bytes: usize,
 }
 
 #[derive(Default)]
@@ -85,12 +105,17 @@ pub struct Relay<Sent> {
     sources: Vec<PeerId>,
     /// The position of the first relay among them, and when that last moved.
     turn: (usize, Time),
+    /// The bytes that may go to validators.
+    spare: Bucket,
+    /// The child that was served last. The others come first next time.
+    served: PeerId,
 }
 
 impl<Sent> Relay<Sent> {
     pub fn new(most_keys: usize) -> Self {
         let (children, asked, sources, turn) = Default::default();
-        Self { most_keys, children, asked, sources, turn }
+        let (spare, served) = (Bucket::new(LEAST_RATE, RETRY), PeerId(0));
+        Self { most_keys, children, asked, sources, turn, spare, served }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -101,9 +126,34 @@ impl<Sent> Relay<Sent> {
         !self.children.is_empty()
     }
 
-    /// The children whose links have room.
-    pub fn open_children(&mut self) -> impl Iterator<Item = (PeerId, &mut Child<Sent>)> {
-        self.children.iter_mut().filter(|it| !it.1.is_clogged).map(|(&peer, child)| (peer, child))
+    /// Has the children take turns at the `next` message that each lacks, as far as their links have room, and calls `send`
+    /// for each that may go. Returns when those that must wait are to be looked at again.
+    pub fn serve<Message>(
+        &mut self,
+        now: Time,
+        next: impl Fn(&Child<Sent>) -> Option<(Message, Cost)>,
+        mut send: impl FnMut(PeerId, &mut Child<Sent>, Message),
+    ) -> Time {
+        let (mut retry_at, last) = (Time::NEVER, self.served);
+        let mut open = VecDeque::from_iter(self.children.iter_mut().filter(|it| !it.1.is_clogged));
+        open.rotate_left(open.partition_point(|it| *it.0 <= last));
+        while let Some((peer, child)) = open.pop_front() {
+            let Some((message, cost)) = next(child) else { continue };
+            let is_validator = FollowerId::of(*peer).is_none();
+            if (is_validator && self.spare.free_at() > now)
+                || !child.allowance.try_spend(now, cost.price)
+            {
+                retry_at = now + RETRY;
+                continue;
+            }
+            if is_validator {
+                self.spare.spend(now, PACKET_BYTES + cost.bytes);
+                self.served = *peer;
+            }
+            send(*peer, child, message);
+            open.push_back((peer, child));
+        }
+        retry_at
     }
 
     pub fn is_wanted(&self, key: PublicKey) -> bool {
@@ -146,9 +196,10 @@ impl<Sent> Relay<Sent> {
             self.children.remove(&peer);
             return;
         }
+        let price_per_s = if is_child { PRICE_PER_S } else { VALIDATORS_PRICE_PER_S };
         let child = self.children.entry(peer).or_insert_with(|| Child {
             wanted: BTreeMap::new(),
-            allowance: Bucket::new(PRICE_PER_S, BURST),
+            allowance: Bucket::new(price_per_s, BURST),
             is_clogged: false,
             next: PublicKey([0; 32]),
         });
@@ -167,9 +218,15 @@ impl<Sent> Relay<Sent> {
             Ok(at) => Some(links.all[at]),
             Err(_) => links.of_trees.iter().find(|it| it.peer == peer).copied(),
         };
+        let is_validator = |peer| !node.is_follower() && FollowerId::of(peer).is_none();
+        let has_room = |link: Link| {
+            link.backlog
+                < if is_validator(link.peer) { VALIDATORS_MAX_BACKLOG } else { MAX_BACKLOG }
+        };
+        self.spare.correct_rate(node.now, (SHARE * links.spare_rate).max(LEAST_RATE));
         self.asked.retain(|&peer, _| link(peer).is_some());
         self.children.retain(|&peer, child| {
-            link(peer).inspect(|link| child.is_clogged = link.backlog >= MAX_BACKLOG).is_some()
+            link(peer).inspect(|&link| child.is_clogged = !has_room(link)).is_some()
         });
         let all = links.all.iter().chain(&links.of_trees);
         let sources = all.filter(|it| node.is_follower() && it.is_live).map(|it| it.peer);
@@ -196,8 +253,11 @@ impl<Sent> Relay<Sent> {
         let mut requests = Vec::new();
         for (peer, keys) in wishes {
             let asked = self.asked.entry(peer).or_default();
-            let has_room = link(peer).is_some_and(|it| it.backlog < MAX_BACKLOG);
-            if (asked.keys != keys || asked.is_due) && has_room {
+            let is_due = (asked.keys != keys || asked.is_due) && link(peer).is_some_and(has_room);
+            if is_due && (!is_validator(peer) || self.spare.room(node.now, BURST) > 0) {
+                if is_validator(peer) {
+                    self.spare.spend(node.now, PACKET_BYTES + size_of_val(&keys[..]));
+                }
                 (asked.keys, asked.is_due) = (keys.clone(), false);
                 requests.push((peer, keys));
             }
@@ -223,3 +283,6 @@ impl<Sent> Relay<Sent> {
         own.iter().copied().chain(shares.into_iter().map(|it| it.0)).take(self.most_keys).collect()
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,6 +1,7 @@
 //! What this node tells peers that compare their lists of blocks with its own.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use swell_types::wire::List;
 use swell_types::wire::repair::{Items, Repair};
@@ -8,7 +9,7 @@ use swell_types::{BlockId, Header, PeerId};
 
 use super::Holdings;
 use crate::cx::{Cx, Env};
-use crate::ledger::{Blocks, Digests, Entry};
+use crate::ledger::{Blocks, Digests, Entry, Left};
 use crate::links;
 
 /// Added to a listed block's time if the lister has not accepted its header. Otherwise a copy that rests on a liar's
@@ -20,8 +21,8 @@ const BARE: u64 = 2 * UNVOUCHED;
 /// What a list says of a block, beside its header.
 #[derive(Clone, Copy, Debug)]
 pub struct Listed {
-    /// That of the lister's stated term.
-    pub left_ms: u64,
+    /// What is left of the lister's stated term.
+    pub(crate) left: Left,
     /// True if the lister has accepted the header.
     pub vouches: bool,
     /// True if the lister has no chunk of the block, and expects none.
@@ -32,12 +33,25 @@ impl Listed {
     /// Reads the number that goes with a header on a page.
     pub fn unpack(packed: u64) -> Self {
         let marks = if packed < 2 * BARE { packed & (BARE | UNVOUCHED) } else { 0 };
-        Self { left_ms: packed - marks, vouches: marks & UNVOUCHED == 0, is_bare: marks & BARE > 0 }
+        let left = Left::from_ms(packed - marks);
+        Self { left, vouches: marks & UNVOUCHED == 0, is_bare: marks & BARE > 0 }
     }
 
     /// The reverse of [`unpack`](Self::unpack).
     pub fn pack(self) -> u64 {
-        self.left_ms + u64::from(!self.vouches) * UNVOUCHED + u64::from(self.is_bare) * BARE
+        self.left.to_ms() + u64::from(!self.vouches) * UNVOUCHED + u64::from(self.is_bare) * BARE
+    }
+
+    /// What the lister says of the same block so much later.
+    #[must_use]
+    pub fn after(self, elapsed: Duration) -> Self {
+        Self { left: Left { time: self.left.time.saturating_sub(elapsed), ..self.left }, ..self }
+    }
+
+    /// True if the two differ only in their times, and by `slack` at most.
+    pub fn is_near(self, other: Self, slack: Duration) -> bool {
+        self.after(Duration::MAX).pack() == other.after(Duration::MAX).pack()
+            && self.left.time.abs_diff(other.left.time) <= slack
     }
 }
 
@@ -66,8 +80,8 @@ impl Holdings {
             && !self.jobs.is_expected(block.root)
             && (set.is_none() || cx.authority().takes_part(cx, set));
         let lease = entry.leases_of(block).max_by_key(|it| (it.owed_slot(), it.owed_until))?;
-        let left_ms = lease.stated_term(cx.now, &self.ledger.retention).left_ms;
-        Some((*lease.claim.signed()?, Listed { left_ms, vouches, is_bare }.pack()))
+        let left = Left::of(lease.stated_term(cx.now, &self.ledger.retention));
+        Some((*lease.claim.signed()?, Listed { left, vouches, is_bare }.pack()))
     }
 
     pub fn on_locate(&self, cx: &mut Cx, peer: PeerId, id: u32, prefixes: &[[u8; 8]]) {

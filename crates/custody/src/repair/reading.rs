@@ -141,7 +141,8 @@ impl Repairer {
     ) {
         let set_from = sets.iter().copied().filter(|&it| it <= header.slot).max().unwrap_or(0);
         let root = header.commitment.root();
-        let Listed { left_ms, vouches, is_bare } = Listed::unpack(packed);
+        let Listed { left, vouches, is_bare } = Listed::unpack(packed);
+        let left_ms = left.to_ms();
         let term = holdings.ledger.retention.bound(Term { slot: Some(header.slot), left_ms });
         let longer = headers.longer_term(cx, holdings, peer, &header, term);
         let left = Left::of(term).time.min(holdings.ledger.retention.promised());

@@ -9,6 +9,7 @@
 //!
 //! The more a peer has lately been sent, the more bytes each limit must have left before that peer is sent more.
 //! Greedy peers therefore share the rate among themselves, and never take the bytes that a modest one needs.
+//! A follower needs more bytes to be left than any validator does.
 
 use std::time::Duration;
 
@@ -21,7 +22,7 @@ use super::{Egress, FRAGMENT_PART};
 use crate::cx::Cx;
 use crate::shares::Shares;
 use crate::signal::Alias;
-use crate::{PeerId, Purpose, Time};
+use crate::{FollowerId, PeerId, Purpose, Time};
 
 /// Control that is not prepaid may take this share of the uplink while a live block flows.
 const BUSY_SHARE: f64 = 0.02;
@@ -37,6 +38,8 @@ const MAX_LEVEL: f64 = BURST * 0.75;
 /// Up to this many further bytes break ties in favour of the peer that has been sent less. Otherwise
 /// the peer with the lowest number would win every time.
 const TURN_BYTES: f64 = 1000.0;
+/// No validator's control needs more than this, so whatever needs more never holds that up.
+const SPARE_LEVEL: f64 = MAX_LEVEL + TURN_BYTES;
 /// A piece beyond its allowance needs more than even the greediest peer's control.
 pub(super) const PIECE_LEVEL: f64 = (MAX_LEVEL + BURST) / 2.0;
 /// A follower's piece leaves enough for the handshake of another follower, which comes third if that has no name.
@@ -134,6 +137,9 @@ impl Control {
     /// The bytes that a limit must have left for this peer's next packet.
     fn level(&self, peer: PeerId, is_needed: bool) -> f64 {
         let used = self.used.get(&peer).map_or(0.0, |&bytes| bytes as f64);
+        if FollowerId::of(peer).is_some() {
+            return SPARE_LEVEL + (PIECE_LEVEL - SPARE_LEVEL) * used / (used + BURST);
+        }
         let floor = if is_needed { 0.0 } else { UNASKED_LEVEL };
         (floor + used * LEVEL_PER_BYTE).min(MAX_LEVEL) + TURN_BYTES * used / (used + BURST)
     }
@@ -272,6 +278,14 @@ impl Egress {
     pub fn upkeep_rate(&self) -> f64 {
         let pace = self.control.pace.rate();
         self.cap.upkeep().map_or(pace, |upkeep| upkeep.rate().min(pace))
+    }
+
+    /// The part of that rate which may be spent for followers on the links to validators. It is all while the limits are
+    /// full, and falls to nothing before a validator's own control would have to wait.
+    pub fn spare_rate(&self, now: Time) -> f64 {
+        let pace = self.control.pace.at(now);
+        let left = self.cap.upkeep().map_or(pace, |upkeep| upkeep.at(now).min(pace));
+        self.upkeep_rate() * ((left - SPARE_LEVEL) / (BURST - SPARE_LEVEL)).clamp(0.0, 1.0)
     }
 }
 

@@ -648,3 +648,15 @@ fn items_whose_block_is_long_awaited_do_not_silence_their_proposer() {
         }
     }
 }
+
+#[test]
+fn followers_that_ask_without_end_hold_up_no_validators_control() {
+    let mut rig = Rig::new(RATE);
+    rig.publish(2000);
+    rig.control(PEER, 3000);
+    assert!(rig.egress.spare_rate(rig.world.now()) > 0.0);
+    let followers = (0..100).map(|id| crate::FollowerId(id).connection());
+    assert!(followers.filter(|&follower| rig.try_control(follower, false, 100)).count() > 0);
+    assert!(rig.egress.spare_rate(rig.world.now()) < 0.01 * rig.egress.upkeep_rate());
+    assert!(rig.control_at(PEER, true) <= rig.world.now());
+}

@@ -87,6 +87,7 @@ impl Live {
             are_stand_ins: false,
             dial_budget: if self.is_follower() { 0 } else { dials },
             is_capped: self.egress.is_capped(),
+            spare_rate: self.egress.spare_rate(self.cx.now),
             arriving: self.transfers.arriving().chain(self.follower.arriving()).collect(),
             heard,
             features,

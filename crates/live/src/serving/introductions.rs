@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rand::seq::{IteratorRandom, SliceRandom};
+use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::child::Child;
 use super::seats::Seats;
@@ -20,6 +20,9 @@ use crate::{Dropped, FollowerId, Time};
 const REFERRAL_GAP: Duration = Duration::from_millis(400);
 /// A child can have a dial made to its address no more often than this.
 const DIAL_BACK_GAP: Duration = Duration::from_millis(800);
+/// A leaf is so many times as likely as a relay to be asked for that dial. Followers dial relays, and a dial from a node
+/// that they have dialled shows them nothing.
+const LEAF_WEIGHT: u32 = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Favour {
@@ -89,7 +92,10 @@ impl Introductions {
         let newcomer = seats.claim(asker)?.newcomer?;
         self.allow(cx, (asker, Favour::DialBack), DIAL_BACK_GAP)?;
         let others = seats.claims().filter(|&(id, it)| id != asker && it.newcomer.is_some());
-        let (helper, _) = others.choose(&mut cx.rng)?;
+        let others = Vec::from_iter(others);
+        let weight = |role| if role == Role::Leaf { LEAF_WEIGHT } else { 1 };
+        let &(helper, _) =
+            others.choose_weighted(&mut cx.rng, |it| weight(it.1.subscription.role)).ok()?;
         Some((helper, Relay::DialBack { key: newcomer.key, address: newcomer.address }))
     }
 }

@@ -1,6 +1,7 @@
 //! One author's bulletins, as far as this node has them, and the list of blocks that their pages add up to.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use swell_types::wire::bulletins::{Body, Bookmark, Bulletin, CHANGES_PER_PAGE, Change, Head};
 use swell_types::{BlockId, Header, Slot};
@@ -21,8 +22,7 @@ pub struct Entry {
 impl Entry {
     /// What the author would say of the block at this time of its clock.
     pub fn state_at(&self, time_ms: u64) -> Listed {
-        let left_ms = self.state.left_ms.saturating_sub(time_ms.saturating_sub(self.time_ms));
-        Listed { left_ms, ..self.state }
+        self.state.after(Duration::from_millis(time_ms.saturating_sub(self.time_ms)))
     }
 }
 

@@ -24,7 +24,7 @@ use self::log::{Fit, Log, Sent};
 use self::scribe::{HEARTBEAT, Scribe};
 use self::stand_in::{Fresh, StandIn};
 use crate::custody::Custody;
-use crate::relay::{Node, PATIENCE, RETRY, Relay};
+use crate::relay::{Child, Cost, Node, PATIENCE, Relay};
 
 /// The most by which an author's clock may be ahead of a reader's.
 const SKEW: Duration = Duration::from_secs(1);
@@ -34,8 +34,11 @@ const SILENCE: Duration = Duration::from_secs(6);
 const SETTLED: Duration = Duration::from_secs(10);
 /// A node goes on writing for this long after the last child has left. Otherwise a child could have it begin again and again.
 const WRITING_TIME: Duration = Duration::from_secs(60);
-/// A log may have four pages for each retained slot, and so many more: a named upstream's, and one that is only passed on.
-const SPARE_PAGES: (usize, usize) = (16_384, 512);
+/// A log may have four pages for each retained slot, and so many more, since a chain can outrun its slots or have many
+/// proposers. The logs that are only passed on share one such room.
+const SPARE_PAGES: usize = 16_384;
+/// Each of those may have so many spare pages whatever the others have.
+const LEAST_SPARE_PAGES: usize = 512;
 /// A bulletin must fit a packet when it is passed on, whatever else that has. A page has up to 3 kB.
 const MAX_BULLETIN_BYTES: usize = MAX_PACKET_BYTES / 2;
 
@@ -286,15 +289,12 @@ impl Bulletins {
                 self.relay.on_want(node, peer, wanted.collect());
             }
             Message::Next { bulletin } => {
+                let most_pages = self.most_pages(members, &bulletin.author);
                 let author = self.authors.get_mut(&bulletin.author);
                 let is_asked = self.relay.has_asked(now, peer, bulletin.author)
                     && bulletin.encoded().len() <= MAX_BULLETIN_BYTES;
                 let Some(author) = author.filter(|_| is_asked) else { return };
                 let is_direct = node.link_to(&bulletin.author) == Some(peer);
-                let spare =
-                    if author.log.listing().is_some() { SPARE_PAGES.0 } else { SPARE_PAGES.1 };
-                let most_pages =
-                    spare.saturating_add(members.calendar().retained().saturating_mul(4) as usize);
                 match author.fit(now_ms, bulletin, is_direct, most_pages) {
                     Fit::News if bulletin.is_signed(&self.config.chain) => {
                         author.put((now, now_ms), (**bulletin).clone(), is_direct)
@@ -306,6 +306,17 @@ impl Bulletins {
             }
         }
         self.due_at = now;
+    }
+
+    /// How long an author's log may grow here.
+    fn most_pages(&self, members: &Membership, author: &PublicKey) -> usize {
+        let is_passed_on = |key: &PublicKey| !self.config.upstreams.contains(key);
+        let shares_room =
+            |key: &PublicKey| key != author && is_passed_on(key) && is_passed_on(author);
+        let others = self.authors.iter().filter(|it| shares_room(it.0));
+        let spare = SPARE_PAGES.saturating_sub(others.map(|it| it.1.log.size()).sum());
+        let usual = members.calendar().retained().saturating_mul(4) as usize;
+        usual.saturating_add(spare.max(LEAST_SPARE_PAGES))
     }
 
     /// Takes a message of custody's, and returns false if it is for a link.
@@ -322,7 +333,6 @@ impl Bulletins {
         if now < self.due_at {
             return;
         }
-        self.due_at = Time::NEVER;
         let (node, now_ms) = (Node { now, config: &self.config, members }, self.wall_ms(now));
         for ((named, key), at) in self.named.iter_mut().zip(&self.config.upstreams).zip(0..) {
             let fresh = self.authors.get(key).and_then(|it| it.fresh(now, now_ms));
@@ -334,23 +344,20 @@ impl Bulletins {
             true => self.scribe.as_ref().map(|it| &it.log),
             false => self.authors.get(key).map(|it| &it.log),
         };
-        for (peer, child) in self.relay.open_children() {
-            loop {
-                let lacked = child.in_turn().find_map(|(key, sent)| log_of(key)?.next_for(sent));
-                let Some(bulletin) = lacked else { break };
-                let message = Message::Next { bulletin: Box::new(bulletin.clone()) };
-                if !child.allowance.try_spend(now, message.price()) {
-                    self.due_at = now + RETRY;
-                    break;
-                }
-                child.wanted.entry(bulletin.author).and_modify(|sent| sent.add(bulletin));
-                // One long log must not keep the others' heads waiting.
-                let after =
-                    child.in_turn().map(|it| *it.0).skip_while(|&it| it != bulletin.author).nth(1);
-                child.next = after.unwrap_or(child.next);
-                self.messages.push_back((peer, message));
-            }
-        }
+        let next = |child: &Child<Sent>| {
+            let bulletin = child.in_turn().find_map(|(key, sent)| log_of(key)?.next_for(sent))?;
+            let message = Message::Next { bulletin: Box::new(bulletin.clone()) };
+            let cost = Cost { price: message.price(), bytes: message.encoded().len() };
+            Some(((bulletin, message), cost))
+        };
+        self.due_at = self.relay.serve(now, next, |peer, child, (bulletin, message)| {
+            child.wanted.entry(bulletin.author).and_modify(|sent| sent.add(bulletin));
+            // One long log must not keep the others' heads waiting.
+            let after =
+                child.in_turn().map(|it| *it.0).skip_while(|&it| it != bulletin.author).nth(1);
+            child.next = after.unwrap_or(child.next);
+            self.messages.push_back((peer, message));
+        });
     }
 
     pub fn deadline(&self) -> Time {

@@ -18,7 +18,7 @@ const MAX_CHANGES: usize = 16 * CHANGES_PER_PAGE;
 /// So many of the newest entries are compared with the ledger each time, and as many of the others in turn.
 const REVIEWED: usize = 128;
 /// An entry is written again if its term has changed by more than this.
-const TERM_SLACK_MS: u64 = 2000;
+const TERM_SLACK: Duration = Duration::from_secs(2);
 /// So many pages stay though they list nothing, so that a reader that is a little behind need not begin again.
 const LEAST_PAGES: usize = 32;
 
@@ -111,9 +111,7 @@ impl Scribe {
             {
                 let set = node.members.epoch_of(id.slot).map_or(0, |it| it.first_slot());
                 let is_same = known.is_some_and(|(_, (_, entry))| {
-                    let was = entry.state_at(time_ms);
-                    (was.vouches, was.is_bare, entry.set) == (state.vouches, state.is_bare, set)
-                        && was.left_ms.abs_diff(state.left_ms) <= TERM_SLACK_MS
+                    entry.set == set && entry.state_at(time_ms).is_near(state, TERM_SLACK)
                 });
                 changes.extend((!is_same).then(|| Change::Listed {
                     header,

@@ -161,3 +161,20 @@ fn no_list_is_given_from_a_head_that_may_be_older_than_the_question() {
     rig.hear([rig.head(0, 0..0)]);
     assert!(!rig.lists.is_empty());
 }
+
+#[test]
+fn a_term_with_no_time_keeps_its_heights_as_its_page_ages() {
+    let (header, state) = (header(SLOT), 300 << 32);
+    let mut rig = Rig::new();
+    let changes = List(vec![Change::Listed { header, state, set: 0 }]);
+    rig.hear([rig.head(0, 0..1), rig.signed(0, Body::Page { number: 0, changes })]);
+    let listing = rig.bulletins.authors[&key(PROPOSER).public()].log.listing().unwrap();
+    assert_eq!(listing.entries[&header.id()].state_at(CLOCK_MS + 60_000).pack(), state);
+}
+
+#[test]
+fn a_log_that_is_passed_on_may_be_as_long_as_a_named_upstreams() {
+    let rig = Rig::new();
+    let most = |author| rig.bulletins.most_pages(&rig.members, &key(author).public());
+    assert_eq!(most(PeerId(2)), most(PROPOSER));
+}

@@ -154,8 +154,11 @@ impl Net {
                         rtt: None,
                         backlog: 0,
                     };
-                    let links =
-                        Links { all: node.links.keys().map(link).collect(), ..Links::default() };
+                    let links = Links {
+                        all: node.links.keys().map(link).collect(),
+                        spare_rate: 21_000.0,
+                        ..Links::default()
+                    };
                     node.tips.on_report(now, &node.members, &Report::Tick(links));
                 }
                 for (peer, message) in node.obey(now) {

@@ -60,6 +60,8 @@ pub struct Links {
     pub dial_budget: usize,
     /// True while the proposer's cap leaves little room for messages.
     pub is_capped: bool,
+    /// The bytes a second of upkeep that this node's own messages leave unused. Followers' wishes may take these.
+    pub spare_rate: f64,
     /// The roots that the lanes are still bringing.
     pub arriving: Vec<Root>,
     /// When the last packet came on each link to a validator, in the order of peers.
