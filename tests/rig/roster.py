@@ -20,7 +20,7 @@ class Roster:
 
     def write(self, table):
         new = self.path.with_suffix(".new")
-        new.write_text(tomli_w.dumps(table))
+        new.write_text(tomli_w.dumps(table) + "# end of epoch\n")
         os.replace(new, self.path)
 
     def __getitem__(self, name):

@@ -44,6 +44,8 @@ pub struct Builder {
     /// There is at least one.
     sets: Vec<ValidatorSet>,
     source: Source,
+    /// True if the sets come from a file that lacks its end mark.
+    may_be_cut: bool,
     listen: SocketAddr,
     advertised: Vec<String>,
     sentries: Vec<String>,
@@ -82,6 +84,7 @@ impl Builder {
             slot: None,
             sets: vec![validators],
             source: Source::Chain,
+            may_be_cut: false,
             listen,
             advertised: Vec::new(),
             sentries: Vec::new(),
@@ -105,7 +108,7 @@ impl Builder {
     /// The node that a config file describes. It reads the roster and the key.
     pub fn from_config(file: &ConfigFile) -> Result<Self, StartError> {
         let key = config::read_key(&file.key_file)?;
-        let roster = RosterFile::load(&file.roster)?;
+        let (roster, is_whole) = RosterFile::load_marked(&file.roster, config::read_text)?;
         // They may have been copied here a moment ago, and no custody can be read without them. A
         // file system that is read-only may refuse.
         for path in [&file.key_file, &file.roster, &file.token_file] {
@@ -118,6 +121,7 @@ impl Builder {
             .max_block_bytes(roster.max_block_bytes);
         builder.sets.extend(sets);
         builder.source = Source::Roster;
+        builder.may_be_cut = !is_whole;
         builder.guards = GuardSettings::of(file)?;
         builder.genesis_unix_ms = roster.genesis_unix_ms;
         builder.config.rounds_per_height = roster.rounds_per_height.unwrap_or(NonZeroU64::MIN);

@@ -286,6 +286,11 @@ impl RosterFile {
     }
 
     pub(crate) fn load_with(path: &Path, read: Reader) -> Result<Self, FileError> {
+        Ok(Self::load_marked(path, read)?.0)
+    }
+
+    /// Also says whether the file ends with the mark that shows it to be whole.
+    pub(crate) fn load_marked(path: &Path, read: Reader) -> Result<(Self, bool), FileError> {
         if !path.try_exists().unwrap_or(true) {
             let problem = "there is no such file; put the network's roster here, or set `roster`";
             return Err(FileError::new(path, problem));
@@ -294,7 +299,7 @@ impl RosterFile {
         end_marks::check(&text).map_err(|problem| FileError::new(path, problem))?;
         let roster: Self = parse_toml(path, &text)?;
         roster.check().map_err(|problem| FileError::new(path, problem))?;
-        Ok(roster)
+        Ok((roster, end_marks::is_closed(&text)))
     }
 
     /// Writes the roster.

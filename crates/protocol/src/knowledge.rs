@@ -21,6 +21,8 @@ pub struct Faults {
     pub lacked_slots: Vec<RangeInclusive<Slot>>,
     /// True if two sets were given for the current slot.
     pub is_set_disputed: bool,
+    /// True if the roster may have been cut short after this node's own entry.
+    pub may_have_cut_roster: bool,
     /// True if the disk refuses to read or write a file.
     pub has_file_fault: bool,
     /// True if the disk has not ended a job for seconds.
@@ -87,6 +89,17 @@ impl<'a> Knowledge<'a> {
         cause.or_else(|| self.isolation()).unwrap_or(Reason::ReadingLists)
     }
 
+    /// Why this node lacks a root that its key may have confirmed, if that is so.
+    pub fn cause_of_loss(&self, root: Root) -> Option<Reason> {
+        let custodian = self.custody.custodian();
+        custodian.may_have_lost(self.now, root).then(|| match self.cause_of_doubt() {
+            Reason::ReadingLists if self.is_caught_up() && !custodian.is_reading_lists() => {
+                Reason::Refilling
+            }
+            cause => cause,
+        })
+    }
+
     fn standby(&self) -> Option<Reason> {
         let hindrance = || self.signer.hindrance(self.now, self.members());
         let reason = || Reason::Signing(hindrance().unwrap_or(Hindrance::Standby));
@@ -98,6 +111,7 @@ impl<'a> Knowledge<'a> {
         let (view, members) = (self.custody.view(), self.members());
         let cause = first([
             (self.faults.is_set_disputed, Reason::SetDisputed),
+            (self.faults.may_have_cut_roster, Reason::RosterMayBeCut),
             (members.has_set_ended(members.slot()), Reason::SetEnded),
             (view.rosters.outvoted, Reason::Outvoted),
             (self.lacks_set(members.slot()), Reason::LacksSet),
@@ -166,7 +180,8 @@ impl<'a> Knowledge<'a> {
     /// True if the set in use for `slot` may not be the one that this node, or an honest peer, was given for it.
     pub fn lacks_set(&self, slot: Slot) -> bool {
         let members = self.members();
-        self.faults.lacked_slots.iter().any(|slots| slots.contains(&slot))
+        self.faults.may_have_cut_roster
+            || self.faults.lacked_slots.iter().any(|slots| slots.contains(&slot))
             || self.tips.first_lacked_set().is_some_and(|first| first <= slot)
             || members.is_in_unknown_set(slot)
             || (members.epoch_of(slot).is_some() && !members.has_set(slot))
@@ -235,7 +250,9 @@ impl<'a> Knowledge<'a> {
             || self.has_no_upstream();
         match absence {
             Absence::Held => Err(Reason::Unreadable),
-            Absence::CatchingUp => Err(self.cause_of_doubt()),
+            Absence::CatchingUp => {
+                Err(self.cause_of_loss(root).unwrap_or_else(|| self.cause_of_doubt()))
+            }
             Absence::Missing if is_deaf => Err(self.cause_of_doubt()),
             absence => Ok(absence),
         }

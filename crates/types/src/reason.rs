@@ -22,6 +22,12 @@ pub enum Reason {
         "this node's roster conflicts with a validator set that it took before; see swell status"
     )]
     SetDisputed,
+    /// The roster has no other validator and no end mark, and others may have been cut off.
+    #[error(
+        "this node's roster has no other validator, and may be cut short; if this lasts over 7 s, \
+         copy it again or end it with the line \"# end of epoch\", and restart"
+    )]
+    RosterMayBeCut,
     /// The last validator set is over.
     #[error("this node's validator set has ended; give it the next one")]
     SetEnded,

@@ -13,6 +13,7 @@ fn all() -> impl Iterator<Item = Evidence> {
         Evidence {
             ledger: Ledger {
                 holds_part: false,
+                may_have_lost: false,
                 may_hold: flag(0),
                 has_verdict: flag(1),
                 is_deleted: flag(2),
@@ -79,5 +80,17 @@ fn a_refusal_for_length_replaces_only_missing() {
             other => other,
         };
         assert_eq!(refused.absence(), expected, "{it:?}");
+    }
+}
+
+#[test]
+fn a_node_that_may_have_lost_a_block_says_ask_again_in_place_of_missing() {
+    for it in all() {
+        let refilling = Evidence { ledger: Ledger { may_have_lost: true, ..it.ledger }, ..it };
+        let expected = match it.absence() {
+            Absence::Missing => Absence::CatchingUp,
+            other => other,
+        };
+        assert_eq!(refilling.absence(), expected, "{it:?}");
     }
 }

@@ -25,7 +25,32 @@ impl Custodian {
         view: &View,
         members: &Membership,
     ) -> Option<Listing> {
-        self.holdings.listing(now, root, self.handover.debts.is_unconfirmed(root), view, members)
+        let is_unconfirmed = self.handover.debts.is_unconfirmed(root);
+        let listing = self.holdings.listing(now, root, is_unconfirmed, view, members)?;
+        // A node serves what it holds with no help from peers, so it waits for their lists only if it knows of a lack.
+        let is_short = listing.chunks.is_empty() || self.holdings.lacks_owed_chunks(root);
+        let may_have_lost = listing.is_complete && is_short && self.may_have_lost(now, root);
+        Some(Listing { may_have_lost, ..listing })
+    }
+
+    /// True if this node has lost chunks of a root that it still owes, or may have confirmed some with an earlier disk.
+    /// No client is told meanwhile that the node lacks them.
+    pub fn may_have_lost(&self, now: Time, root: Root) -> bool {
+        let attendance = &self.repairer.attendance;
+        // A process that was only cut off has all that it has confirmed. A root with no claim may be of any slot.
+        let slot = self.holdings.ledger.get(root).map_or(Some(Slot::MAX), |it| it.latest_slot());
+        let is_earlier =
+            attendance.recovery.is_on || slot.is_none_or(|it| !attendance.has_run_for(it));
+        let is_refilling = self.repairer.may_lack_blocks(&self.holdings);
+        self.holdings.has_lost(now, root)
+            || (is_earlier && is_refilling && self.repairer.may_have_lost(&self.holdings, root))
+    }
+
+    /// True if a root is owed for a slot in which another process may have had this node's key.
+    pub(crate) fn is_of_earlier_process(&self, now: Time, root: Root) -> bool {
+        let entry = self.holdings.ledger.get(root).filter(|_| self.holdings.owes(now, root));
+        let slot = entry.and_then(|entry| entry.latest_slot());
+        slot.is_some_and(|slot| !self.repairer.attendance.has_run_for(slot))
     }
 
     /// The retained blocks, newest first: all, or those of one root or slot. `sent_bytes` is left at zero.
@@ -67,6 +92,11 @@ impl Custodian {
     /// True if the process has been paused, and has yet to notice.
     pub fn is_paused(&self, now: Time) -> bool {
         self.repairer.is_paused(now)
+    }
+
+    /// True while a round of repair reads peers' lists.
+    pub fn is_reading_lists(&self) -> bool {
+        self.repairer.is_listing()
     }
 
     pub(super) fn is_refilling(&self) -> bool {

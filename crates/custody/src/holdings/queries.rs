@@ -45,6 +45,8 @@ pub struct Listing {
     pub chunks: IndexSet,
     /// True if the node can have acknowledged no others, even on a part of the disk that is unread.
     pub is_complete: bool,
+    /// True if its key may have acknowledged others, which a refill or a repair has yet to bring back.
+    pub may_have_lost: bool,
 }
 
 impl Holdings {
@@ -119,6 +121,17 @@ impl Holdings {
         entry.is_some_and(|entry| !entry.held().is_empty())
     }
 
+    /// True if the disk has lost chunks of a root that this node still owes.
+    pub fn has_lost(&self, now: Time, root: Root) -> bool {
+        self.ledger.get(root).is_some_and(|entry| entry.has_lost()) && self.owes(now, root)
+    }
+
+    /// True if chunks of a root are lost, or readiness waits for some.
+    pub fn lacks_owed_chunks(&self, root: Root) -> bool {
+        self.ledger.get(root).is_some_and(|entry| entry.has_lost())
+            || self.jobs.awaited().any(|it| it == root)
+    }
+
     /// Slots before this one have had the promised time, by this node's own running time.
     pub fn aged_slot(&self, now: Time) -> Slot {
         let retention = &self.ledger.retention;
@@ -182,6 +195,7 @@ impl Holdings {
             chunks: entry.held().clone(),
             is_complete: !entry.has_unreadable()
                 && (!self.is_unread() || most.is_subset(entry.held())),
+            may_have_lost: false,
         })
     }
 

@@ -277,6 +277,10 @@ impl Entry {
         !self.unsaved.is_empty()
     }
 
+    pub fn has_lost(&self) -> bool {
+        !self.lost.is_empty()
+    }
+
     pub fn has_unreadable(&self) -> bool {
         self.unreadable.first_common(&self.lost).is_some()
     }

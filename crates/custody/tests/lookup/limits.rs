@@ -213,6 +213,10 @@ fn a_block_over_the_limit_that_too_few_vouch_for_is_refused_and_not_called_missi
     // All have lowered the limit. Node 3's one link is to node 0, which holds the block or only relays the search.
     for holders in [0..3, 0..1, 1..2] {
         let mut net = Network::new(validators(4, 1), &[], |_, config| config.max_block_bytes = 100);
+        // A new disk calls nothing missing until it has read its peers' lists, which node 0 must relay.
+        net.repairs = true;
+        net.run(10.0);
+        net.repairs = false;
         holders.for_each(|holder| _ = net.supply(holder, &block(0)));
         let bytes = block(0).commitment().layout().block_bytes();
         assert_eq!(net.get(3, root(0), None, 12.0), Err(Absence::TooLarge(bytes)));

@@ -1,7 +1,7 @@
 //! Blocks come on time (P2a), calls return (P2b), and certificates come (P2e).
 
 use super::Verdict;
-use crate::facts::{CATCH_UP_S, Facts, GRACE_S, Get, LIVE_BEFORE_S, Pair};
+use crate::facts::{CATCH_UP_S, Facts, GRACE_S, Get, LIVE_BEFORE_S, Pair, RootFacts};
 use crate::history::Runner;
 use crate::plan::{Behaviour, Condition, Epoch};
 
@@ -118,7 +118,9 @@ pub(super) fn answers(facts: &Facts) -> Verdict {
                 let answered = get.end.is_some_and(|(end_s, _)| end_s <= due_s);
                 let stayed_up = facts.lives[node].during(get.start_s, due_s).all(Condition::is_up);
                 if answered || (stayed_up && due_s <= facts.end_s) {
-                    let is_shirked = get.is_refused && !may_refuse(facts, node, get, due_s);
+                    let is_shirked = get.is_refused
+                        && !may_refuse(facts, node, get, due_s)
+                        && !may_be_refilling(facts, node, said, get);
                     verdict.case(answered && !is_shirked, || {
                         let name = facts.name(root);
                         let failure =
@@ -149,6 +151,21 @@ fn may_refuse(facts: &Facts, node: usize, get: &Get, due_s: f64) -> bool {
         || (get.is_catching_up
             && has_searched
             && may_be_catching_up(facts, node, get.start_s - CATCH_UP_S, due_s))
+}
+
+/// Whether a node may say `catching_up` of a block from before its last start, which an earlier disk may have confirmed.
+/// It must have searched for the whole timeout, and a later get must have its answer from the same process.
+fn may_be_refilling(facts: &Facts, node: usize, said: &RootFacts, get: &Get) -> bool {
+    let (life, gets) = (&facts.lives[node], &said.dialogues[&node].gets);
+    let published_s = said.origin.as_ref().map(|origin| facts.publishes[origin.block].start_s);
+    let is_answer = |later: &Get| {
+        let end = later.end.filter(|_| later.start_s > get.start_s && !later.is_refused);
+        end.is_some_and(|(end_s, _)| end_s <= life.next_exit_s(get.start_s))
+    };
+    get.is_catching_up
+        && get.end.is_some_and(|(end_s, _)| end_s >= get.start_s + get.timeout_s - GRACE_S)
+        && published_s.is_some_and(|it| it < life.last_start_s(get.start_s))
+        && gets.iter().any(is_answer)
 }
 
 /// Whether an upstream's lies can keep the true slot or set from a follower: by false or missing words,

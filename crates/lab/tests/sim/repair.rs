@@ -89,9 +89,9 @@ fn known_issue_w5_p2b_holds_with_no_excuse_for_catching_up() {
 }
 
 #[test]
-fn fewer_than_k_is_missing_until_another_keeper_returns() {
+fn an_emptied_node_with_no_quorum_says_ask_again_until_another_keeper_returns() {
     let (outcome, asker, meanwhile) = with_fewer_than_k();
-    // Its first call began before it had heard from anybody, so that one must not say "missing".
+    // It cannot know what its earlier disk has confirmed, so no call may say "missing". Each ends at its timeout.
     let own = outcome.history.records.iter().filter(|record| record.node == asker);
     let refusals = own.filter_map(|record| match record.event {
         Event::GetRefused { is_catching_up, .. } => Some((record.t_s, is_catching_up)),
@@ -100,11 +100,12 @@ fn fewer_than_k_is_missing_until_another_keeper_returns() {
     let plan = &outcome.history.run.plan;
     let first_ends_s = plan.slot_start(plan.first_slot).as_secs_f64() + 6.0 + 4.0;
     let refusals = Vec::from_iter(refusals);
-    assert!(
-        matches!(refusals[..], [(t_s, true)] if (t_s - first_ends_s).abs() < 0.1),
-        "{refusals:?}"
-    );
-    assert_eq!(meanwhile, [Answer::Missing; 4]);
+    assert_eq!(refusals.len(), 6, "{refusals:?}");
+    for (&(t_s, is_catching_up), nth) in refusals.iter().zip(0..) {
+        let due_s = first_ends_s + 4.0 * f64::from(nth);
+        assert!(is_catching_up && (t_s - due_s).abs() < 0.1, "{refusals:?}");
+    }
+    assert_eq!(meanwhile, []);
     assert!(outcome.held_at(asker, 0).unwrap() > 30.0);
 }
 

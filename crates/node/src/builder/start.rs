@@ -14,7 +14,8 @@ use super::{Builder, cores};
 use crate::clock::Timetable;
 use crate::driver::sets::Sets;
 use crate::driver::{
-    AddressBook, Clients, DiskThreads, Driver, Items, Locator, Preparation, Workers, inbox,
+    AddressBook, Clients, CutCheck, DiskThreads, Driver, Items, Locator, Preparation, Workers,
+    inbox,
 };
 use crate::handle::{BlockingJobs, Node, Shared, StoreRef};
 use crate::items::Stock;
@@ -79,6 +80,8 @@ impl Builder {
             store.note_told(slot);
         }
 
+        let cut_check =
+            CutCheck::new(self.may_be_cut && held.is_empty(), &self.sets, key, now.real);
         let (mailer, inbox) = inbox::channel()?;
         let mut sets = Sets::new(terms, &self.sets, self.source);
         let needed = held.into_iter();
@@ -148,6 +151,7 @@ impl Builder {
             now,
             next_chores: now.real,
             preparation,
+            cut_check,
             refusal: None,
         };
         driver.fault_of_sets().inspect(|fault| tracing::warn!("{fault}"));

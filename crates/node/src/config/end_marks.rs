@@ -22,6 +22,12 @@ pub fn add(roster: &str) -> String {
     Vec::from_iter(roster.split(TABLE).enumerate().map(mark)).join(TABLE)
 }
 
+/// True if no validator follows the last closing comment, so that the last epoch is known to be whole.
+pub fn is_closed(roster: &str) -> bool {
+    let is_mark = |line: &&str| *line == CLOSING || line.starts_with("[[");
+    roster.lines().map(str::trim).rfind(is_mark) == Some(CLOSING)
+}
+
 /// Refuses a roster that ends between the two comments.
 pub fn check(roster: &str) -> Result<(), String> {
     match roster.lines().map(str::trim).rfind(|line| [OPENING, CLOSING].contains(line)) {

@@ -7,6 +7,7 @@ mod addresses;
 mod clients;
 mod cpu;
 pub mod crew;
+mod cut_roster;
 mod disk;
 mod early;
 mod heap;
@@ -45,6 +46,7 @@ use crate::turn::{self, Host};
 pub use addresses::AddressBook;
 pub use clients::Clients;
 pub use cpu::CpuMeter;
+pub use cut_roster::CutCheck;
 pub use disk::DiskThreads;
 use inbox::Inbox;
 pub use items::{Items, SharedStock};
@@ -97,6 +99,7 @@ pub struct Driver {
     pub now: Now,
     pub next_chores: Instant,
     pub preparation: Preparation,
+    pub cut_check: CutCheck,
     /// Why it must stop.
     pub refusal: Option<OpenError>,
 }

@@ -121,6 +121,7 @@ impl Driver {
         let faults = Faults {
             lacked_slots: self.lacked_slots(),
             is_set_disputed: self.is_set_disputed(),
+            may_have_cut_roster: self.may_have_cut_roster(),
             has_file_fault: self.store().lasting_fault().is_some(),
             is_disk_stalled: self.disk.write_time() >= SLOW_DISK,
         };

@@ -96,7 +96,7 @@ impl Driver {
         // A client that reads the same wall clock may be a moment ahead of our chores.
         self.chores();
         // The slot's turn and its stakes may be another set's than this node goes by.
-        if self.lacks_set(slot) {
+        if self.lacks_set(slot) || self.may_have_cut_roster() {
             return Err(PublishError::CatchingUp);
         }
         self.items.planner.streams.outbound.admits(slot, root)?;
@@ -137,8 +137,7 @@ impl Driver {
 
     /// A root's acknowledged chunks, and their slot. It is an error if more may have been acknowledged.
     pub fn listing(&mut self, root: Root) -> Result<(Option<Slot>, IndexSet), Error> {
-        // The protocol must know of all that has been lost or read by now.
-        self.take_disk_news();
+        self.check_loss(root)?;
         let listing = self.swarm().listing(root);
         let listing = listing.ok_or_else(|| self.swarm().cause_of_doubt(self.now.time))?;
         let may_lack_lane = self.store().may_have_more(root) && self.fault_of_sets().is_some();
@@ -146,6 +145,13 @@ impl Driver {
             return Err(Error::Unreadable);
         }
         Ok((listing.slot, listing.chunks))
+    }
+
+    /// Fails while this node may lack chunks of a root that its key has acknowledged.
+    pub fn check_loss(&mut self, root: Root) -> Result<(), Error> {
+        // The protocol must know of all that has been lost or read by now.
+        self.take_disk_news();
+        self.swarm().cause_of_loss(self.now.time, root).map_or(Ok(()), |cause| Err(cause.into()))
     }
 
     /// Whether the disk has enough of a root for its verdict, or may have and cannot say so now.

@@ -1,15 +1,18 @@
 //! Every way in which a request can fail, as a status, a word and a sentence.
 
-use axum::Json;
+use axum::extract::State;
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use swell_guard::GuardRefusal;
 use swell_protocol::{AheadError, Hindrance, PublishError, Reason};
 use swell_store::{CursorError, GuardError};
 
 use super::model::Problem;
+use crate::driver::Driver;
 use crate::error::Error;
+use crate::handle::Node;
 use crate::items::BadItems;
 
 pub struct Failure(StatusCode, Problem);
@@ -59,8 +62,26 @@ impl IntoResponse for Failure {
             }
             _ => None,
         };
-        (self.0, advice, Json(self.1)).into_response()
+        let lacks_reason = self.1.error == "catching_up" && self.1.reason.is_none();
+        (self.0, advice, lacks_reason.then_some(Extension(LacksReason)), Json(self.1))
+            .into_response()
     }
+}
+
+/// Marks a `catching_up` whose error does not say what the node waits for.
+#[derive(Clone, Copy)]
+struct LacksReason;
+
+/// Gives such an answer the reason for which the node is not ready.
+pub async fn add_reason(State(node): State<Node>, mut response: Response) -> Response {
+    if response.extensions().get::<LacksReason>().is_some() {
+        let reason = node.ask(Driver::readiness).await.ok().and_then(Result::err);
+        let reason = reason.unwrap_or(Reason::Signing(Hindrance::Asking));
+        response.headers_mut().remove(header::CONTENT_LENGTH);
+        *response.body_mut() =
+            Failure::unavailable("catching_up", reason).into_response().into_body();
+    }
+    response
 }
 
 impl From<Error> for Failure {
@@ -90,8 +111,9 @@ impl From<Error> for Failure {
             Error::NotPromoted | Error::FollowerNotPromoted => {
                 (StatusCode::CONFLICT, "not_promoted")
             }
-            Error::Refused(CatchingUp) | Error::NotAhead(AheadError::LacksSet(_)) => {
-                (StatusCode::SERVICE_UNAVAILABLE, "catching_up")
+            Error::Refused(CatchingUp) => (StatusCode::SERVICE_UNAVAILABLE, "catching_up"),
+            Error::NotAhead(AheadError::LacksSet(_)) => {
+                return Self::unavailable("catching_up", Reason::LacksSet);
             }
             Error::CatchingUp(reason) => return Self::unavailable("catching_up", *reason),
             Error::NotAhead(AheadError::OutOfTurn(_)) => (StatusCode::FORBIDDEN, "out_of_turn"),

@@ -38,7 +38,7 @@ use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, FromRef};
 use axum::http::{StatusCode, header};
-use axum::middleware::from_fn_with_state;
+use axum::middleware::{from_fn_with_state, map_response_with_state};
 use axum::routing::{get, post};
 use tokio::sync::Semaphore;
 use utoipa::OpenApi;
@@ -276,6 +276,7 @@ impl Server {
             decoder: certificates::Decoder::new(),
             node: node.clone(),
         };
+        let router = router.layer(map_response_with_state(node.clone(), failure::add_reason));
         connections::serve(doors, router.with_state(shared), max_pool, node).await;
         Ok(())
     }

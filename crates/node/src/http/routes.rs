@@ -480,7 +480,7 @@ pub async fn header(
     params(("root" = String, Path)),
     responses(
         (status = 200, body = Custody),
-        (status = 503, body = Problem, description = "The list might be short: part of the disk is unread, or the clock is in doubt"),
+        (status = 503, body = Problem, description = "The list might be short: the node is refilling, part of the disk is unread, or the clock is in doubt"),
     )
 )]
 pub async fn custody(State(node): State<Node>, root: InPath<Root>) -> Reply<Json<Custody>> {
@@ -498,7 +498,7 @@ pub async fn custody(State(node): State<Node>, root: InPath<Root>) -> Reply<Json
     responses(
         (status = 200, body = ProvenChunk),
         (status = 404, body = Problem, description = "This node does not keep the chunk"),
-        (status = 503, body = Problem, description = "The disk did not give it back just now"),
+        (status = 503, body = Problem, description = "The disk did not give it back just now, or the node is refilling"),
     )
 )]
 pub async fn chunk(State(node): State<Node>, at: InPath<(Root, u32)>) -> Reply<Json<ProvenChunk>> {

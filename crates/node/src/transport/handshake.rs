@@ -182,6 +182,9 @@ impl Transport {
         };
         let (Some(peer), Some(packet_bytes)) = (peer, session.packet_bytes()) else {
             self.wire.counters().dropped.stranger += 1;
+            if was_accepted && key.is_some() && matches!(kind, Kind::Validator) {
+                self.unknown_validator_at = Some(now.real);
+            }
             if !(was_accepted && self.is_refusal_routine(kind)) {
                 self.warn(now, remote, complaint);
             }

@@ -116,6 +116,8 @@ pub struct Transport {
     pub slot: Slot,
     /// The slots that peers have named when they refused this node's key, until the driver takes them.
     pub refusals: BTreeMap<PeerId, Slot>,
+    /// When a key that no set has last dialled as a validator.
+    pub unknown_validator_at: Option<Instant>,
     /// The address records that strangers may ask for.
     pub records: lookup::Records,
     settings: QuicSettings,
@@ -169,6 +171,7 @@ impl Transport {
             epochs: Vec::new(),
             slot: 0,
             refusals: BTreeMap::new(),
+            unknown_validator_at: None,
             records: lookup::Records::default(),
             places: Places::default(),
             endpoint: settings.endpoint(),

@@ -23,7 +23,13 @@ async fn spread(nodes: &[Node]) -> (Root, IndexSet) {
 async fn unreadable(node: &Node, root: Root, chunks: &IndexSet) -> usize {
     let mut count = 0;
     for index in chunks.iter() {
-        count += usize::from(node.chunk(root, index).await.unwrap().is_none());
+        match node.chunk(root, index).await {
+            Ok(chunk) => assert!(chunk.is_some(), "it denies chunk {index}, which it owes"),
+            Err(error) => {
+                assert!(error.is_transient(), "{error}");
+                count += 1;
+            }
+        }
     }
     count
 }
@@ -182,7 +188,9 @@ async fn a_block_that_was_available_is_not_called_missing_when_its_last_copy_has
         let outcome = nodes[1].get(root, std::time::Duration::ZERO).await;
         assert!(!matches!(outcome, Ok(swell_node::Outcome::Missing)));
         matches!(outcome, Err(swell_node::Error::Unreadable))
-            && nodes[1].custody(root).unwrap().is_empty()
+            && nodes[1]
+                .custody(root)
+                .is_err_and(|error| matches!(error, swell_node::Error::CatchingUp(_)))
     })
     .await;
     let outcome = nodes[1].get(root, std::time::Duration::from_millis(300)).await;
