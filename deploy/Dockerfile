@@ -14,10 +14,10 @@ RUN useradd --uid 7400 --user-group --no-create-home swell \
 COPY --from=build /src/target/production/swell /usr/local/bin/swell
 USER 7400:7400
 
-# The key, the config, the roster and the data all live in this volume.
-VOLUME /var/lib/swell
-# So does the second guard file. To let that outlast the volume, mount another at /var/lib/swell-guard, and name
-# it in SWELL_GUARD_DIR.
+# The key, the config, the roster and the data live in the first volume. The second has the second guard file, which must
+# outlast the first: give it a name, and never empty or restore it. The node finds it as it does under systemd.
+VOLUME /var/lib/swell /var/lib/swell-guard
+ENV STATE_DIRECTORY=/var/lib/swell:/var/lib/swell-guard
 WORKDIR /var/lib/swell
 ENV SWELL_CONFIG=/var/lib/swell/config.toml
 EXPOSE 7400/udp

@@ -23,6 +23,7 @@ tests:
       - { series: 'swell_blocks_total{instance="sick",event="missing"}', values: 0+1x40 }
       - { series: 'swell_blocks_total{instance="well",event="announced"}', values: 0+10x40 }
       - { series: 'swell_blocks_total{instance="sick",event="announced"}', values: 7+0x40 }
+      - { series: 'swell_blocks_total{instance="spare",event="announced"}', values: 0+0x40 }
       - { series: 'swell_blocks_total{instance="well",event="published"}', values: 0+1x40 }
       - { series: 'swell_blocks_total{instance="sick",event="published"}', values: 0+1x40 }
       - { series: 'swell_blocks_total{instance="well",event="dispersed"}', values: 0+1x40 }

@@ -40,8 +40,8 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} cannot use its shared guard, and skips its turns"
-          description: etcd is out of reach, has another id, or has been restored; swell status says which.
+          summary: "{{ $labels.instance }} cannot use its shared guard or its second guard file"
+          description: It skips its turns, or has only one record of what it signs; swell status says which, and why.
 
       - alert: SwellDiskFailing
         expr: swell_store_healthy == 0
@@ -59,7 +59,7 @@ groups:
           description: Run swell doctor. If other validators missed them too, the proposers are at fault.
 
       - alert: SwellNoBlocks
-        expr: increase(swell_blocks_total{event="announced"}[5m]) == 0
+        expr: increase(swell_blocks_total{event="announced"}[5m]) == 0 unless ignoring (event) swell_standby == 1
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -74,7 +74,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} gets over 1% of blocks later than 2 s"
-          description: Check that its link carries what the roster says, and look at loss, drops and CPU.
+          description: Run swell explain there, and look at its link, loss, drops and CPU.
 
       - alert: SwellBacklog
         expr: swell_backlog_seconds > 1

@@ -9,7 +9,7 @@ name: swell
 x-swell: &swell
   image: swell:local
   pull_policy: never
-  volumes: ["net:/var/lib/swell"]
+  volumes: ["net:/var/lib/swell", "guards:/var/lib/swell-guard"]
 
 x-validator: &validator
   <<: *swell
@@ -79,6 +79,7 @@ services:
 
 volumes:
   net:
+  guards:
 
 configs:
   alerts: { file: alerts.yml }

@@ -129,6 +129,7 @@ class SigningStatus(TypedDict):
     guard_fault: str | None
     guard_floor: int | None
     second_guard_file: str | None
+    guard_warning: str | None
 
 
 class DrainStatus(TypedDict):

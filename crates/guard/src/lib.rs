@@ -44,18 +44,24 @@ pub trait SharedGuard: Send + Sync + 'static {
         Ok(GuardState { lease: Some(0), ..GuardState::default() })
     }
 
+    /// Fails if a claim would, though polls succeed, as when the record is full or read-only. It claims nothing. The node calls
+    /// it every two seconds, and is not ready from a failed claim or probe until one succeeds.
+    async fn probe(&self) -> Result<(), GuardFault> {
+        Ok(())
+    }
+
     /// Stores a few bytes for [`GuardState::enrolment`], in place of any that it has. They show that no unguarded process
     /// can sign any more. Without them, each start waits for the other validators to grant the key.
     async fn enrol(&self, _enrolment: Vec<u8>) -> Result<(), GuardFault> {
         Ok(())
     }
 
-    /// May raise the floor to this slot, and delete the claims below it in the same atomic step.
+    /// May raise the floor as far as this slot, and delete the claims below it in the same atomic step.
     async fn prune(&self, _floor: Slot) -> Result<(), GuardFault> {
         Ok(())
     }
 
-    /// Gives up the lease, at a clean stop.
+    /// Gives up the lease, at a clean stop, or to a twin while this process cannot sign.
     async fn release(&self) {}
 }
 
@@ -139,6 +145,18 @@ pub enum GuardFault {
         "the shared guard refuses this node ({0}), so it skips its turns; check its user, password and role"
     )]
     Denied(String),
+    /// etcd has reached its quota.
+    #[error(
+        "the shared guard is full, so this node skips its turns; compact and defragment etcd or raise its quota, and \
+         then run `etcdctl alarm disarm`"
+    )]
+    Full,
+    /// The floor refuses every slot that is on time.
+    #[error(
+        "the shared guard's floor is {0}, which is far ahead of the chain, so this node skips its turns until then; if \
+         that floor is wrong, run `swell guard init --floor SLOT`"
+    )]
+    FloorAhead(Slot),
     /// The key has no id.
     #[error(
         "{0}, so this node signs nothing; copy that file from the key's other host, or run `swell guard init` if it has none"
@@ -155,6 +173,12 @@ pub enum GuardFault {
          copy the id file from where `swell guard init` last ran"
     )]
     OtherId,
+    /// The record got its id in another cluster, so it is a copy.
+    #[error(
+        "the shared guard is in another cluster than the one that gave this key its id, so it has been restored and \
+         this node signs nothing; check `guard`, or run `swell guard init` again"
+    )]
+    OtherCluster,
     /// The record lacks the claim of a slot that the key has signed.
     #[error(
         "the shared guard lacks slot {0}, which this key has signed, so it may have been restored and this node signs \

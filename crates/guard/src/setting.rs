@@ -36,6 +36,13 @@ pub struct EtcdAddress {
     pub(crate) is_tls: bool,
 }
 
+impl EtcdAddress {
+    /// True if its scheme asks for TLS.
+    pub fn is_tls(&self) -> bool {
+        self.is_tls
+    }
+}
+
 /// How a node proves itself to etcd, and checks etcd's certificate.
 #[derive(Clone, Default)]
 pub struct EtcdAccess {

@@ -133,7 +133,7 @@ fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 49] {
         ("ready", "Whether the node has caught up, can receive blocks, and keeps up with saving them", swarm.ready.into()),
         ("standby", "Whether another process runs with this key, and this one has yielded to it", swarm.standby.into()),
         ("spare_needs_promotion", "Whether this is a spare with no shared guard, which will not take over after a crash", status.signing.needs_promotion.into()),
-        ("guard_healthy", "0 if the shared guard is out of reach, has another id, or has lost a slot", status.signing.guard_fault.is_none().into()),
+        ("guard_healthy", "0 if the shared guard or the second guard file cannot be used", (status.signing.guard_fault.is_none() && status.signing.guard_warning.is_none()).into()),
         ("draining", "Whether the node is being drained", swarm.custody.draining.into()),
         ("safe_to_wipe", "Whether a drain has ended, so that the disk may be wiped", swarm.safe_to_wipe.into()),
         ("slot", "The current slot", swarm.slot as f64),

@@ -16,6 +16,8 @@ const SLOW_SYNC: Duration = Duration::from_millis(250);
 const HORIZON: Duration = Duration::from_secs(3);
 /// While a turn is that near, the reserver must be polled this often.
 pub const POLL_GAP: Duration = Duration::from_millis(200);
+/// A guard file that has failed is probed this often, since the node is not ready until it works.
+const RETRY_GAP: Duration = Duration::from_millis(500);
 /// No probe begins this soon after a turn has, since it could hold up that turn's own reservation.
 const PUBLISHING_TIME: Duration = Duration::from_secs(1);
 
@@ -79,6 +81,14 @@ impl Reserver {
         };
         (self.poll_at, self.began_at) = (Time::NEVER, now);
         Some(step)
+    }
+
+    /// The step to begin now after a guard file has failed, though no turn is near. It must be answered as a poll's is.
+    pub fn retry(&mut self, now: Time) -> Option<Step> {
+        (self.poll_at != Time::NEVER && now - self.began_at >= RETRY_GAP).then(|| {
+            (self.poll_at, self.began_at) = (Time::NEVER, now);
+            Step::Probe
+        })
     }
 
     /// The step that was under way has ended.

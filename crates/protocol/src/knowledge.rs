@@ -27,6 +27,8 @@ pub struct Faults {
     pub has_file_fault: bool,
     /// True if the disk has not ended a job for seconds.
     pub is_disk_stalled: bool,
+    /// True if the shared guard would refuse every claim. It may renew the lease all the same.
+    pub has_guard_fault: bool,
 }
 
 /// A view of all of a node's parts that changes none of them.
@@ -76,7 +78,8 @@ impl<'a> Knowledge<'a> {
             (!self.is_follower && !self.signer.is_ready(self.now, members))
                 .then(|| Reason::Signing(hindrance().unwrap_or(Hindrance::Asking)))
         };
-        match symptom.or_else(unsigning) {
+        let unguarded = Reason::Signing(Hindrance::GuardUnreachable);
+        match symptom.or_else(unsigning).or(self.faults.has_guard_fault.then_some(unguarded)) {
             Some(symptom) => Err(self.isolation().unwrap_or(symptom)),
             None => Ok(()),
         }

@@ -6,9 +6,11 @@
 //! those grants withheld.
 
 use swell_types::wire::grants::Taken;
-use swell_types::{Enrolment, GuardLease, Time};
+use swell_types::{Enrolment, GuardLease, Membership, Time};
 
 use crate::REVOCATION;
+use crate::grants::taken;
+use crate::slots::is_guessed;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct SharedGuard {
@@ -46,12 +48,26 @@ impl SharedGuard {
     pub fn on_stored(&mut self, enrolment: Enrolment) {
         if !matches!(self.stage, Stage::Overruled) {
             let known = self.enrolment().unwrap_or_default();
-            self.enrol(crate::grants::taken::union(known, enrolment.taken));
+            self.enrol(taken::union(known, enrolment.taken));
         }
     }
 
     pub fn enrol(&mut self, taken: Taken) {
         self.stage = Stage::Enrolled(taken);
+    }
+
+    /// Cuts back an enrolment that was made in a false slot, which would stop the key until then. Gives the one to store.
+    pub fn correct(
+        &mut self,
+        members: &Membership,
+        is_slot_true: impl FnOnce() -> bool,
+    ) -> Option<Enrolment> {
+        let known = self.enrolment().filter(|_| !is_guessed(members))?;
+        let taken = taken::corrected(known, members.slot(), members);
+        (taken != known && is_slot_true()).then(|| {
+            self.enrol(taken);
+            Enrolment { taken }
+        })
     }
 
     pub fn overrule(&mut self) {

@@ -22,6 +22,7 @@
 //! Reservations that no longer fit are merged into a few spans of refused slots. One floor would do
 //! for a clock that is right, but turns taken in a false future would raise it above the present.
 
+mod history;
 mod second;
 pub(crate) mod shared;
 mod state;
@@ -35,6 +36,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use swell_codec::Root;
 use swell_protocol::Slot;
 
+pub use self::history::GuardHistory;
 pub use self::second::SecondGuard;
 use self::state::{Claim, State, merge};
 use crate::disk::{Disk, File, FileId, PAGE_BYTES};
@@ -342,20 +344,9 @@ impl Guard {
         state.slots.keys().next_back().copied().max(state.overwritten)
     }
 
-    /// The last slot that is reserved in a guard that another process may have open.
-    pub(crate) fn peek_last_slot(&self, disk: &dyn Disk) -> io::Result<Option<Slot>> {
-        match disk.open(NAME) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            file => Ok(self.read(&*file?)?.slots.into_keys().next_back()),
-        }
-    }
-
-    /// The last slot whose root is on record in such a guard.
-    pub(crate) fn peek_last_signed(&self, disk: &dyn Disk) -> io::Result<Option<Slot>> {
-        match disk.open(NAME) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            file => Ok(self.read(&*file?)?.last_signed()),
-        }
+    /// The slots that it refuses at present.
+    pub fn history(&self) -> GuardHistory {
+        GuardHistory::of_state(self.lock().clone())
     }
 
     /// The last slot whose root is on record.

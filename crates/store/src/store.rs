@@ -18,7 +18,7 @@ use swell_protocol::{ChainId, IndexSet, PublicKey, SecretKey, Slot};
 
 pub use self::jobs::Queue;
 use self::place::Locked;
-pub use self::signed::{last_signed, last_slot};
+pub use self::signed::last_told;
 use crate::custody::Custody;
 use crate::disk::Disk;
 use crate::epochs::{self, Epochs};

@@ -89,7 +89,7 @@ fn summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
             "SPARE      with no shared guard, it takes over after a crash only by swell promote"
         )?;
     }
-    if let Some(fault) = &status.signing.guard_fault {
+    for fault in status.signing.guard_fault.iter().chain(&status.signing.guard_warning) {
         writeln!(out, "GUARD      {fault}")?;
     }
     if swarm.safe_to_wipe {

@@ -49,6 +49,8 @@ pub struct Config {
     pub guard_mode: GuardMode,
     /// The last slot that an earlier process may have signed for, by the signing guard.
     pub last_signed: Option<Slot>,
+    /// The last such slot in the key's guard files outside the data directory. See [`last_used`](Self::last_used).
+    pub last_signed_apart: Option<Slot>,
     /// The last slot that it is known to have signed for. A slot that was only reserved may have been signed by a twin.
     pub last_recorded: Option<Slot>,
     /// The slots that earlier processes have reserved, and for which they have recorded no root.
@@ -94,6 +96,12 @@ impl Config {
     /// How many slots can be retained. Each has a record in memory, and has its header compared with peers'.
     pub const RETENTIONS: RangeInclusive<u64> = RETAINED_SLOTS..=20_000;
 
+    /// The last slot that the key may have signed on this host. [`last_signed`](Self::last_signed) alone shows only how old
+    /// the data directory is.
+    pub fn last_used(&self) -> Option<Slot> {
+        self.last_signed.max(self.last_signed_apart)
+    }
+
     /// The defaults: 6 s slots, and room for twice a block of 16 MB.
     pub fn new(chain: ChainId, key: SecretKey, seed: [u8; 32]) -> Self {
         let [a, b, c, d, ..] = blake3::derive_key("swell 1 place", &seed);
@@ -112,6 +120,7 @@ impl Config {
             remembered: None,
             guard_mode: GuardMode::Peers,
             last_signed: None,
+            last_signed_apart: None,
             last_recorded: None,
             unrecorded: Vec::new(),
             earliest_slot: None,

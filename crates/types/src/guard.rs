@@ -95,9 +95,9 @@ pub enum Hindrance {
     /// The shared guard has not given it the lease.
     #[error("another process has the shared guard's lease; this node signs once that has run out")]
     LeaseElsewhere,
-    /// It cannot ask its shared guard.
+    /// It cannot use its shared guard.
     #[error(
-        "the shared guard is out of reach or is not this key's, so this node skips its turns; `swell status` says why"
+        "the shared guard is out of reach, takes no claims or is not this key's, so this node skips its turns; `swell status` says why"
     )]
     GuardUnreachable,
     /// Peers say that the key has a shared guard, and this process has none.

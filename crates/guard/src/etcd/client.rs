@@ -1,172 +1,199 @@
-//! Calls to an etcd cluster, of which any member may be down, cut off or hung.
+//! Calls to an etcd cluster, of which any member may be down, cut off, hung, or replaced by another cluster's.
 //!
-//! A call goes to the member that answered last. If that fails, or is silent for [`HEDGE`], the same call also goes to
-//! the next, and so on round the cluster. The first answer counts. So every call must be harmless to repeat.
+//! A call goes to the member that answered last. If that fails or is silent, the same call also goes to the next, and so on
+//! round the cluster. The first answer that the caller accepts counts. So every call must be harmless to repeat.
+//!
+//! One member's refusal may come from a cluster of its own. So a refusal counts only if half of the members give it.
 
+use std::mem::discriminant;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep_until};
-use tonic::codegen::http::uri::PathAndQuery;
-use tonic::metadata::AsciiMetadataValue;
-use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
-use tonic::{Code, Request, Status};
-use tonic_prost::ProstCodec;
+use tokio::time::{Instant, sleep_until, timeout};
+use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::ClientConfig;
 
-use super::messages::{Authenticate, Call};
-use crate::{EtcdAccess, EtcdAddress, GuardFault};
+use super::member::Member;
+use super::messages::{Authenticate, Call, ClusterId, Txn};
+use crate::{EtcdAddress, GuardFault};
 
-/// A healthy cluster in one region answers in a few milliseconds. A far one only gets each call twice.
-const HEDGE: Duration = Duration::from_millis(150);
+/// How long a call may take.
+#[derive(Clone, Copy)]
+pub struct Pace {
+    /// After this much silence the call also goes to the next member.
+    hedge: Duration,
+    patience: Duration,
+}
 
-/// By default etcd has a new leader within this time of losing one.
-const PATIENCE: Duration = Duration::from_secs(2);
+impl Pace {
+    /// A healthy cluster in one region answers in a few milliseconds, and a far one only gets each call twice. By default
+    /// etcd has a new leader within 2 s of losing one.
+    pub const QUICK: Self =
+        Self { hedge: Duration::from_millis(150), patience: Duration::from_secs(2) };
+    /// For thousands of entries. To repeat such a call soon would multiply etcd's work and memory.
+    pub const BULK: Self =
+        Self { hedge: Duration::from_secs(3), patience: Duration::from_secs(30) };
+}
+
+/// The C library waits 5 s for each of up to three name servers.
+const LOOKUP_PATIENCE: Duration = Duration::from_secs(16);
 
 pub struct Client {
     members: Vec<Member>,
     /// The index of the member that answered last.
     preferred: AtomicUsize,
-    login: Option<Authenticate>,
-    token: Mutex<Option<AsciiMetadataValue>>,
 }
 
-struct Member {
-    name: String,
-    endpoint: Endpoint,
-    channel: Mutex<Option<Channel>>,
-}
-
-pub fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+/// Which cluster the members belong to.
+pub struct Census {
+    pub cluster: ClusterId,
+    /// The names of those that belong to another.
+    pub strangers: Vec<String>,
 }
 
 impl Client {
-    /// It connects at its first call. An error says what is wrong with the certificates.
-    pub fn new(address: &EtcdAddress, access: EtcdAccess) -> Result<Self, String> {
-        let is_tls = address.is_tls || access.authorities.is_some() || access.identity.is_some();
-        let mut tls = match access.authorities {
-            Some(pem) => ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem)),
-            None => ClientTlsConfig::new().with_native_roots(),
-        };
-        if let Some((chain, key)) = access.identity {
-            tls = tls.identity(Identity::from_pem(chain, key));
-        }
-        let member = |name: &String| {
-            let scheme = if is_tls { "https" } else { "http" };
-            let mut endpoint = Endpoint::from_shared(format!("{scheme}://{name}"))?;
-            if is_tls {
-                let host = endpoint.uri().host().unwrap_or_default().trim_matches(['[', ']']);
-                endpoint = endpoint.clone().tls_config(tls.clone().domain_name(host))?;
-            }
-            let endpoint = endpoint.connect_timeout(PATIENCE);
-            Ok(Member { name: name.clone(), endpoint, channel: Mutex::default() })
-        };
-        let members: Result<_, tonic::transport::Error> =
-            address.members.iter().map(member).collect();
-        Ok(Self {
-            members: members.map_err(|error| root_cause(&error))?,
-            preferred: AtomicUsize::new(0),
-            login: access.login.map(|(user, password)| Authenticate { user, password }),
-            token: Mutex::default(),
-        })
+    /// It connects at its first call.
+    pub fn new(
+        address: &EtcdAddress,
+        tls: Option<ClientConfig>,
+        login: Option<(String, String)>,
+    ) -> Self {
+        let login = login.map(|(user, password)| Authenticate { user, password });
+        let tls = tls.map(|mut config| {
+            config.alpn_protocols = vec![b"h2".into()];
+            TlsConnector::from(Arc::new(config))
+        });
+        let member = |name: &String| Member::new(name, tls.clone(), login.clone());
+        Self { members: address.members.iter().map(member).collect(), preferred: 0.into() }
     }
 
-    /// Makes a call, and logs in first if that is needed.
-    pub async fn call<C: Call>(&self, request: C) -> Result<C::Reply, GuardFault> {
-        let token = locked(&self.token).clone();
-        let (outcome, login) = match (&self.login, token) {
-            (None, _) => return self.hedged(request, None).await,
-            (Some(login), None) => (None, login),
-            (Some(login), token) => (Some(self.hedged(request.clone(), token).await), login),
-        };
-        // A token ends when it is old, when its member restarts, and when any role changes.
-        if let Some(outcome) = outcome.filter(|it| !matches!(it, Err(GuardFault::Denied(_)))) {
-            return outcome;
-        }
-        let token = self.hedged(login.clone(), None).await?.token.parse().ok();
-        locked(&self.token).clone_from(&token);
-        self.hedged(request, token).await
+    /// Waits for the members' addresses, as a caller must that does not try again.
+    pub async fn look_up(&self) {
+        timeout(LOOKUP_PATIENCE, join_all(self.members.iter().map(Member::look_up))).await.ok();
     }
 
-    async fn hedged<C: Call>(
+    /// Makes a call. A reply that `judge` refuses counts as a failure of the member that gave it.
+    pub async fn call<C: Call, T>(
         &self,
         request: C,
-        token: Option<AsciiMetadataValue>,
-    ) -> Result<C::Reply, GuardFault> {
+        Pace { hedge, patience }: Pace,
+        judge: impl Fn(C::Reply) -> Result<T, GuardFault>,
+    ) -> Result<T, GuardFault> {
         let (count, first) = (self.members.len(), self.preferred.load(Relaxed));
         let mut order = (0..count).cycle().skip(first);
         let (mut attempts, mut failures) = (FuturesUnordered::new(), vec![None; count]);
-        let (deadline, mut next_at) = (Instant::now() + PATIENCE, Instant::now());
+        let (deadline, mut next_at) = (Instant::now() + patience, Instant::now());
         let mut start = |attempts: &FuturesUnordered<_>| {
-            let index = order.next().expect("there is a member");
-            let (request, token) = (request.clone(), token.clone());
-            attempts.push(async move { (index, self.members[index].call(request, token).await) });
+            let (index, request) = (order.next().expect("there is a member"), request.clone());
+            attempts.push(async move { (index, self.members[index].call(request).await) });
         };
-        while Instant::now() < deadline && failures.contains(&None) {
+        while Instant::now() < deadline
+            && failures.contains(&None)
+            && refusal_of(count / 2 + 1, &failures).is_none()
+        {
             if Instant::now() >= next_at {
                 start(&attempts);
-                next_at = Instant::now() + HEDGE;
+                next_at = Instant::now() + hedge;
             }
             let (index, outcome) = tokio::select! {
                 Some(ended) = attempts.next() => ended,
                 () = sleep_until(next_at.min(deadline)) => continue,
             };
-            let status = match outcome {
-                Ok(reply) => {
+            match outcome.and_then(&judge) {
+                Ok(answer) => {
                     self.preferred.store(index, Relaxed);
-                    return Ok(reply);
+                    return Ok(answer);
                 }
-                Err(status) => status,
-            };
-            if is_denial(&status) {
-                return Err(GuardFault::Denied(status.message().into()));
+                Err(fault) => {
+                    if failures[index].replace(fault).is_none() {
+                        next_at = Instant::now();
+                    }
+                }
             }
-            let cause = std::error::Error::source(&status).map(root_cause);
-            if failures[index].replace(cause.unwrap_or(status.message().into())).is_none() {
-                next_at = Instant::now();
-            }
+        }
+        Err(self.conclude(failures))
+    }
+
+    /// Asks every member. It fails unless half of them belong to one cluster, and fewer to any other.
+    pub async fn census(&self, read: Txn) -> Result<Census, GuardFault> {
+        let ask = |member| timeout(Pace::QUICK.patience, Member::call(member, read.clone()));
+        let replies = join_all(self.members.iter().map(ask)).await;
+        let cluster_of =
+            |reply: Result<Result<_, _>, _>| Some(reply.ok()?.map(|it| Txn::cluster(&it)));
+        let replies = Vec::from_iter(replies.into_iter().map(cluster_of));
+        let clusters = Vec::from_iter(replies.iter().map(|it| it.clone()?.ok()));
+        let Some(cluster) = majority(&clusters) else {
+            let alone = |_| GuardFault::Unreachable("too few others are in its cluster".into());
+            let failure = |reply: Result<_, _>| reply.map_or_else(|fault| fault, alone);
+            return Err(self.conclude(replies.into_iter().map(|it| it.map(failure)).collect()));
+        };
+        let first = clusters.iter().position(|&it| it == Some(cluster));
+        self.preferred.store(first.unwrap_or(0), Relaxed);
+        let members = self.members.iter().zip(clusters);
+        let strangers = members.filter(|(_, of)| of.is_some_and(|it| it != cluster));
+        Ok(Census { cluster, strangers: strangers.map(|it| it.0.name.clone()).collect() })
+    }
+
+    /// The fault of a call that no member has answered well. A silent member has no failure.
+    fn conclude(&self, failures: Vec<Option<GuardFault>>) -> GuardFault {
+        if let Some(refusal) = refusal_of(failures.len().div_ceil(2), &failures) {
+            return refusal.clone();
         }
         let causes = self.members.iter().zip(failures).map(|(member, failure)| {
-            // After a long cut, TCP would wait for many seconds before it tried the old connection again.
-            locked(&member.channel).take();
-            format!("{}: {}", member.name, failure.as_deref().unwrap_or("no answer"))
+            member.reset();
+            let cause = match &failure {
+                None => "no answer",
+                Some(GuardFault::Unreachable(cause) | GuardFault::Denied(cause)) => cause,
+                Some(GuardFault::Full) => "it is full",
+                Some(_) => "it lacks this key's record, or has a copy of it",
+            };
+            format!("{}: {cause}", member.name)
         });
-        Err(GuardFault::Unreachable(Vec::from_iter(causes).join(", ")))
+        GuardFault::Unreachable(Vec::from_iter(causes).join(", "))
     }
 }
 
-impl Member {
-    async fn call<C: Call>(
-        &self,
-        request: C,
-        token: Option<AsciiMetadataValue>,
-    ) -> Result<C::Reply, Status> {
-        let channel =
-            locked(&self.channel).get_or_insert_with(|| self.endpoint.connect_lazy()).clone();
-        let mut request = Request::new(request);
-        // A member that has no leader then says so at once.
-        request.metadata_mut().insert("hasleader", AsciiMetadataValue::from_static("true"));
-        if let Some(token) = token {
-            request.metadata_mut().insert("token", token);
-        }
-        let mut grpc = tonic::client::Grpc::new(channel);
-        grpc.ready().await.map_err(|error| Status::from_error(error.into()))?;
-        let path = PathAndQuery::from_static(C::PATH);
-        Ok(grpc.unary(request, path, ProstCodec::<C, C::Reply>::default()).await?.into_inner())
+/// A refusal of a kind that so many members have given.
+fn refusal_of(least: usize, failures: &[Option<GuardFault>]) -> Option<&GuardFault> {
+    let refusals =
+        || failures.iter().flatten().filter(|it| !matches!(it, GuardFault::Unreachable(_)));
+    refusals().find(|&one| {
+        refusals().filter(|&other| discriminant(other) == discriminant(one)).count() >= least
+    })
+}
+
+/// The only cluster that has half of the members.
+fn majority(clusters: &[Option<ClusterId>]) -> Option<ClusterId> {
+    let has_half = |cluster: &ClusterId| {
+        2 * clusters.iter().filter(|&&it| it == Some(*cluster)).count() >= clusters.len()
+    };
+    let mut large = clusters.iter().flatten().copied().filter(has_half);
+    let first = large.next()?;
+    large.all(|other| other == first).then_some(first)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cluster_needs_half_of_the_members_and_no_equal() {
+        assert_eq!(majority(&[Some(2), Some(1), Some(1)]), Some(1));
+        assert_eq!(majority(&[None, Some(1)]), Some(1));
+        assert_eq!(majority(&[Some(2), None, None]), None);
+        assert_eq!(majority(&[Some(2), Some(1), None]), None);
+        assert_eq!(majority(&[Some(2), Some(1)]), None);
     }
-}
 
-/// True if etcd has refused the credentials. It has no single code for that.
-fn is_denial(status: &Status) -> bool {
-    matches!(status.code(), Code::Unauthenticated | Code::PermissionDenied)
-        || ["authentication", "user name is empty", "auth store is old"]
-            .iter()
-            .any(|words| status.message().contains(words))
-}
-
-fn root_cause(error: &(dyn std::error::Error + 'static)) -> String {
-    error.source().map_or_else(|| error.to_string(), root_cause)
+    #[test]
+    fn only_refusals_of_one_kind_add_up() {
+        let down = || Some(GuardFault::Unreachable("down".into()));
+        assert_eq!(refusal_of(2, &[Some(GuardFault::NoId), down(), down()]), None);
+        let mixed = [GuardFault::NoId, GuardFault::OtherId, GuardFault::OtherId].map(Some);
+        assert_eq!(refusal_of(2, &mixed), Some(&GuardFault::OtherId));
+    }
 }

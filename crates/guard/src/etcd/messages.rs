@@ -2,38 +2,69 @@
 
 use prost::{Message, Oneof};
 
+/// etcd derives it from the first members' addresses and the cluster's token.
+pub type ClusterId = u64;
+
 /// A request, with the method that takes it.
 pub trait Call: Message + Clone + 'static {
     const PATH: &str;
+    /// True if the method takes a stream of requests, and answers each.
+    const IS_STREAM: bool;
     type Reply: Message + Default + 'static;
+
+    /// The cluster that has given a reply.
+    fn cluster(reply: &Self::Reply) -> ClusterId;
 }
 
 macro_rules! calls {
-    ($($request:ty: $path:literal -> $reply:ty;)*) => {$(
+    ($($request:ty: $path:literal -> $reply:ty, is_stream: $is_stream:literal;)*) => {$(
         impl Call for $request {
             const PATH: &str = concat!("/etcdserverpb.", $path);
+            const IS_STREAM: bool = $is_stream;
             type Reply = $reply;
+
+            fn cluster(reply: &$reply) -> ClusterId {
+                reply.header.as_ref().map_or(0, |header| header.cluster)
+            }
         }
     )*};
 }
 
 calls! {
-    Txn: "KV/Txn" -> TxnReply;
-    Grant: "Lease/LeaseGrant" -> Lease;
-    KeepAlive: "Lease/LeaseKeepAlive" -> Lease;
-    Revoke: "Lease/LeaseRevoke" -> ();
-    Authenticate: "Auth/Authenticate" -> Token;
+    Txn: "KV/Txn" -> TxnReply, is_stream: false;
+    Grant: "Lease/LeaseGrant" -> Lease, is_stream: false;
+    KeepAlive: "Lease/LeaseKeepAlive" -> Lease, is_stream: true;
+    TimeToLive: "Lease/LeaseTimeToLive" -> TimeLeft, is_stream: false;
+    Revoke: "Lease/LeaseRevoke" -> Lease, is_stream: false;
+    Authenticate: "Auth/Authenticate" -> Token, is_stream: false;
+}
+
+#[derive(Clone, Message)]
+struct Header {
+    #[prost(uint64, tag = "1")]
+    cluster: ClusterId,
 }
 
 /// Runs `success` if all of `compare` hold, and else `failure`, as one atomic step.
 #[derive(Clone, Message)]
 pub struct Txn {
     #[prost(message, repeated, tag = "1")]
-    pub compare: Vec<Compare>,
+    compare: Vec<Compare>,
     #[prost(message, repeated, tag = "2")]
-    pub success: Vec<Op>,
+    success: Vec<Op>,
     #[prost(message, repeated, tag = "3")]
-    pub failure: Vec<Op>,
+    failure: Vec<Op>,
+}
+
+impl Txn {
+    /// Makes the `writes` if all the `conditions` hold, and then the `reads` in any case.
+    pub fn new(conditions: Vec<Compare>, writes: Vec<Op>, reads: Vec<Op>) -> Self {
+        Self { compare: conditions, success: [writes, reads.clone()].concat(), failure: reads }
+    }
+
+    pub fn read(reads: Vec<Op>) -> Self {
+        Self::new(Vec::new(), Vec::new(), reads)
+    }
 }
 
 #[derive(Clone, Message)]
@@ -103,8 +134,8 @@ struct Range {
     end: String,
     #[prost(int64, tag = "3")]
     limit: i64,
-    #[prost(int32, tag = "5")]
-    order: i32,
+    #[prost(bool, tag = "8")]
+    keys_only: bool,
 }
 
 #[derive(Clone, Message)]
@@ -118,8 +149,6 @@ struct Put {
 }
 
 impl Op {
-    const DESCENDING: i32 = 2;
-
     fn of(action: Action) -> Self {
         Self { action: Some(action) }
     }
@@ -128,9 +157,9 @@ impl Op {
         Self::of(Action::Get(Range { key, ..Range::default() }))
     }
 
-    /// Reads the last key from `key` up to `end`. etcd reads all of them to find it.
-    pub fn get_last(key: String, end: String) -> Self {
-        Self::of(Action::Get(Range { key, end, limit: 1, order: Self::DESCENDING }))
+    /// Reads the first keys from `key` up to `end`, with no values. For any other order, etcd would load the whole range.
+    pub fn get_first_keys(key: String, end: String, limit: usize) -> Self {
+        Self::of(Action::Get(Range { key, end, limit: limit as i64, keys_only: true }))
     }
 
     pub fn put(key: String, value: impl Into<Vec<u8>>) -> Self {
@@ -148,6 +177,8 @@ impl Op {
 
 #[derive(Clone, Message)]
 pub struct TxnReply {
+    #[prost(message, optional, tag = "1")]
+    header: Option<Header>,
     #[prost(message, repeated, tag = "3")]
     replies: Vec<OpReply>,
 }
@@ -203,11 +234,27 @@ pub struct Revoke {
 
 #[derive(Clone, Message)]
 pub struct Lease {
+    #[prost(message, optional, tag = "1")]
+    header: Option<Header>,
     #[prost(int64, tag = "2")]
     pub id: i64,
-    /// It is not positive for a lease that has run out.
+}
+
+#[derive(Clone, Message)]
+pub struct TimeToLive {
+    #[prost(int64, tag = "1")]
+    pub lease: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct TimeLeft {
+    #[prost(message, optional, tag = "1")]
+    header: Option<Header>,
     #[prost(int64, tag = "3")]
     pub seconds: i64,
+    /// It is zero for a lease that has run out.
+    #[prost(int64, tag = "4")]
+    pub granted_seconds: i64,
 }
 
 #[derive(Clone, Message)]
@@ -222,6 +269,8 @@ pub struct Authenticate {
 #[derive(Clone, Message)]
 #[prost(skip_debug)]
 pub struct Token {
+    #[prost(message, optional, tag = "1")]
+    header: Option<Header>,
     #[prost(string, tag = "2")]
     pub token: String,
 }

@@ -3,22 +3,33 @@
 //! Each change is one transaction that holds only while the record has this key's id, and that may be repeated at any
 //! later time without harm. It also reads the entries that it is about, and the answer is judged by those alone. So it
 //! does not matter which copy of a repeated call took effect.
+//!
+//! A member that was restored alone has a copy of the record, with the right id. So the record names its *home*, the cluster
+//! in which it got that id, and an answer from any other cluster is refused.
 
 mod client;
+mod dial;
+mod member;
 mod messages;
+mod pruning;
 mod record;
+mod setup;
 
 use std::path::PathBuf;
-use std::sync::Mutex;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use swell_types::Slot;
+use tokio_rustls::rustls::ClientConfig;
 
-use self::client::{Client, locked};
-use self::messages::{Compare, Grant, KeepAlive, Op, Revoke, Txn};
-use self::record::{ENROLMENT, FLOOR, HOLDER, ID, Prefix, Reading, digits, slot_name};
+use self::client::{Census, Client, Pace};
+use self::messages::{
+    Call, ClusterId, Compare, Entry, Grant, KeepAlive, Op, Revoke, TimeToLive, Txn,
+};
+use self::record::{CLEARED, ENROLMENT, FLOOR, HOLDER, ID, Prefix, Reading, digits, slot_name};
+pub use self::setup::Survey;
 use crate::{
-    EtcdAccess, EtcdAddress, GuardFault, GuardId, GuardPoll, GuardRefusal, GuardState, LastSigned,
-    SharedGuard, SlotClaim, async_trait, id_file,
+    EtcdAddress, GuardFault, GuardId, GuardPoll, GuardRefusal, GuardState, LastSigned, SharedGuard,
+    SlotClaim, async_trait, id_file,
 };
 
 /// etcd ends a lease up to half a second late, and a spare looks four times a second. So a crashed holder is replaced
@@ -31,86 +42,84 @@ pub struct Etcd {
     prefix: Prefix,
     id_file: PathBuf,
     id: Mutex<Result<GuardId, GuardFault>>,
+    /// The home of the record with this id, once it is known.
+    home: Mutex<Option<(GuardId, ClusterId)>>,
     /// The last lease that this process was granted.
     lease: Mutex<Option<i64>>,
 }
 
-/// What [`Etcd::survey`] has found.
-#[derive(Clone, Copy, Debug)]
-pub struct Survey {
-    /// When the id was written, or 0 if there is none.
-    revision: i64,
-    /// The floor, if the key has a record.
-    pub floor: Option<Slot>,
-    /// The highest slot that has been given to a block.
-    pub last_claim: Option<Slot>,
+/// A reading of the record with this key's id, from its home.
+struct Record {
+    id: GuardId,
+    floor: Slot,
+    found: Reading,
 }
 
 impl Etcd {
-    /// The record under `prefix`, whose id is in `id_file`. An error says what is wrong with the certificates.
+    /// The record under `prefix`, whose id is in `id_file`. The `login` is a user and its password.
     pub fn new(
         address: &EtcdAddress,
-        access: EtcdAccess,
+        (tls, login): (Option<ClientConfig>, Option<(String, String)>),
         prefix: String,
         id_file: PathBuf,
-    ) -> Result<Self, String> {
-        let (client, id) = (Client::new(address, access)?, id_file::read(&id_file).into());
-        Ok(Self { client, prefix: Prefix(prefix), id_file, id, lease: Mutex::default() })
+    ) -> Self {
+        let (client, id) = (Client::new(address, tls, login), id_file::read(&id_file).into());
+        let (home, lease) = Default::default();
+        Self { client, prefix: Prefix(prefix), id_file, id, home, lease }
     }
 
-    /// Reads what a new floor should be above, whatever the record's id.
-    pub async fn survey(&self) -> Result<Survey, GuardFault> {
-        let mut reads = self.prefix.reads(None, &[]);
-        reads.push(self.prefix.read_last_claim_before(Slot::MAX));
-        let found = self.transact(Vec::new(), Vec::new(), reads).await?;
-        let revision = found.get(ID).map_or(0, |entry| entry.mod_revision);
-        Ok(Survey { revision, floor: found.floor(), last_claim: found.last_claim() })
+    fn home_of(&self, id: GuardId) -> Option<ClusterId> {
+        locked(&self.home).filter(|home| home.0 == id).map(|home| home.1)
     }
 
-    /// Gives the record a new id and floor, unless it has had another since the survey. Claims from the floor on stay.
-    pub async fn init(&self, survey: Survey, id: GuardId, floor: Slot) -> Result<(), GuardFault> {
-        let key = |name| self.prefix.key(name);
-        let writes = vec![
-            Op::put(key(ID), hex::encode(id.bytes)),
-            Op::put(key(FLOOR), digits(floor)),
-            Op::delete(key(ENROLMENT), String::new()),
-            Op::delete(key(HOLDER), String::new()),
-            self.prefix.delete_claims_before(floor),
-        ];
-        let unchanged = vec![Compare::written_at(key(ID), survey.revision)];
-        let found = self.transact(unchanged, writes, self.prefix.reads(None, &[])).await?;
-        found.floor_of(id).map(drop)
+    async fn census(&self) -> Result<Census, GuardFault> {
+        self.client.census(Txn::read(self.prefix.reads(None, &[]))).await
     }
 
-    /// Makes the `writes` if all the `conditions` hold, and then the `reads` in any case.
-    async fn transact(
-        &self,
-        conditions: Vec<Compare>,
-        writes: Vec<Op>,
-        reads: Vec<Op>,
-    ) -> Result<Reading, GuardFault> {
-        let success = [writes, reads.clone()].concat();
-        let reply = self.client.call(Txn { compare: conditions, success, failure: reads }).await?;
-        Ok(self.prefix.reading(reply))
-    }
-
-    /// Does as [`transact`](Self::transact), on the record with this key's id. Gives its floor too.
+    /// Makes the `writes` if the record has this key's id and all the `conditions` hold, and then the `reads` in any case.
     async fn on_record(
         &self,
         mut conditions: Vec<Compare>,
         writes: Vec<Op>,
         reads: Vec<Op>,
-    ) -> Result<(Slot, Reading), GuardFault> {
+        pace: Pace,
+    ) -> Result<Record, GuardFault> {
         let id = locked(&self.id).clone()?;
         conditions.push(Compare::equal(self.prefix.key(ID), hex::encode(id.bytes)));
-        let found = self.transact(conditions, writes, reads).await?;
-        Ok((found.floor_of(id)?, found))
+        let request = Txn::new(conditions, writes, reads);
+        let judge = |reply| {
+            let found = self.prefix.reading(reply);
+            let floor = found.floor_of(id)?;
+            of_cluster(found.home().or(self.home_of(id)), found.cluster)?;
+            Ok(Record { id, floor, found })
+        };
+        let record = self.client.call(request.clone(), pace, judge).await?;
+        if let Some(home) = record.found.home().or(self.home_of(id)) {
+            *locked(&self.home) = Some((id, home));
+            return Ok(record);
+        }
+        // A record that names no home may be a copy from before it named one. So most members decide.
+        let home = self.census().await?.cluster;
+        *locked(&self.home) = Some((id, home));
+        self.client.call(request, pace, judge).await
     }
 
-    /// Fails if the record lacks a slot that it must have confirmed. `found` must have read that slot's claim.
+    async fn write(&self, conditions: Vec<Compare>, writes: Vec<Op>) -> Result<(), GuardFault> {
+        let reads = self.prefix.reads(None, &[]);
+        self.on_record(conditions, writes, reads, Pace::QUICK).await.map(drop)
+    }
+
+    /// Makes a call about a lease in the record's home.
+    async fn on_lease<C: Call>(&self, request: C) -> Result<C::Reply, GuardFault> {
+        let home = locked(&self.home).map(|home| home.1);
+        let judge = |reply| of_cluster(home, C::cluster(&reply)).map(|()| reply);
+        self.client.call(request, Pace::QUICK, judge).await
+    }
+
+    /// Fails if the record lacks a slot that it must have confirmed. It must have been read with that slot's claim.
     async fn audit(
         &self,
-        (floor, found): &(Slot, Reading),
+        Record { floor, found, .. }: &Record,
         last_signed: Option<LastSigned>,
     ) -> Result<(), GuardFault> {
         let is_lacking =
@@ -119,8 +128,9 @@ impl Etcd {
             return Ok(());
         };
         // An unguarded process signs until the first guarded one has the key, and so before any claim.
-        let earlier = vec![self.prefix.read_last_claim_before(slot)];
-        if is_guarded || self.transact(vec![], vec![], earlier).await?.last_claim().is_some() {
+        let earlier = self.prefix.reads_with_claims(*floor..slot, 1);
+        let earlier = self.on_record(Vec::new(), Vec::new(), earlier, Pace::QUICK);
+        if is_guarded || !earlier.await?.found.claims().is_empty() {
             return Err(GuardFault::Forgot(slot));
         }
         Ok(())
@@ -128,29 +138,54 @@ impl Etcd {
 
     async fn poll_record(&self, request: GuardPoll) -> Result<GuardState, GuardFault> {
         let reads = self.prefix.reads(request.last_signed, &[HOLDER, ENROLMENT]);
-        let mut record = self.on_record(Vec::new(), Vec::new(), reads.clone()).await?;
+        let mut record = self.on_record(Vec::new(), Vec::new(), reads.clone(), Pace::QUICK).await?;
         self.audit(&record, request.last_signed).await?;
-        let holder = record.1.get(HOLDER).map(|holder| holder.lease);
         let own = *locked(&self.lease);
-        match holder {
+        match record.found.get(HOLDER) {
             _ if !request.wants_lease => {}
-            Some(lease) if holder == own => _ = self.client.call(KeepAlive { lease }).await?,
-            Some(_) => {}
-            None => {
-                let lease = self.client.call(Grant { seconds: LEASE_SECONDS }).await?.id;
+            Some(&Entry { lease, .. }) if Some(lease) == own => {
+                self.on_lease(KeepAlive { lease }).await?;
+            }
+            Some(holder) if !self.is_overdue(holder.lease).await => {}
+            _ => {
+                let lease = self.on_lease(Grant { seconds: LEASE_SECONDS }).await?.id;
                 *locked(&self.lease) = Some(lease);
-                let free = vec![Compare::absent(self.prefix.key(HOLDER))];
-                let take = vec![Op::put_leased(self.prefix.key(HOLDER), "", lease)];
-                record = self.on_record(free, take, reads).await?;
+                let (key, revision) = (self.prefix.key(HOLDER), record.found.revision(HOLDER));
+                let unchanged = vec![Compare::written_at(key.clone(), revision)];
+                let take = vec![Op::put_leased(key, "", lease)];
+                record = self.on_record(unchanged, take, reads, Pace::QUICK).await?;
             }
         }
-        let ((floor, found), own) = (record, *locked(&self.lease));
+        let (Record { floor, found, .. }, own) = (record, *locked(&self.lease));
         let held = found.get(HOLDER).filter(|holder| Some(holder.lease) == own);
         Ok(GuardState {
             lease: held.map(|holder| holder.mod_revision.cast_unsigned()),
             floor,
             enrolment: found.get(ENROLMENT).map(|entry| entry.value.clone()),
         })
+    }
+
+    /// True if a lease has not been renewed for the time that was asked for. etcd grants at least one and a half of its
+    /// election timeouts, which would delay a takeover.
+    async fn is_overdue(&self, lease: i64) -> bool {
+        // The time that is left is rounded down.
+        self.on_lease(TimeToLive { lease }).await.is_ok_and(|it| {
+            it.granted_seconds > LEASE_SECONDS
+                && it.granted_seconds.saturating_sub(it.seconds) > LEASE_SECONDS
+        })
+    }
+
+    /// Deletes the claims up to `last`, which `record` has read, and raises the floor above them. It does nothing if the floor
+    /// has changed since then, so a late copy of the call lowers nothing.
+    async fn delete_claims(&self, record: &Record, last: Slot) -> Result<(), GuardFault> {
+        let (key, end) = (|name| self.prefix.key(name), last.saturating_add(1));
+        let unchanged = vec![Compare::written_at(key(FLOOR), record.found.revision(FLOOR))];
+        let writes = vec![
+            Op::put(key(FLOOR), digits(record.floor.max(end))),
+            Op::put(key(CLEARED), digits(record.found.slot(CLEARED).unwrap_or(0).max(last))),
+            self.prefix.delete_claims_before(end),
+        ];
+        self.on_record(unchanged, writes, self.prefix.reads(None, &[]), Pace::BULK).await.map(drop)
     }
 }
 
@@ -167,23 +202,23 @@ impl SharedGuard for Etcd {
         let key = || self.prefix.key(&name);
         let write_if = |is_free| {
             let is_above = Compare::less(self.prefix.key(FLOOR), digits(slot.saturating_add(1)));
-            let reads = self.prefix.reads(last_signed, &[&name]);
-            self.on_record(vec![is_above, is_free], vec![Op::put(key(), hash.clone())], reads)
+            let (write, reads) = (Op::put(key(), &*hash), self.prefix.reads(last_signed, &[&name]));
+            self.on_record(vec![is_above, is_free], vec![write], reads, Pace::QUICK)
         };
         let marked = match replaces {
             Some(mark) => Some(write_if(Compare::equal(key(), hex::encode(mark))).await?),
             None => None,
         };
         // The mark's own claim may have failed.
-        let record = match marked.filter(|(_, found)| found.get(&name).is_some()) {
+        let record = match marked.filter(|record| record.found.get(&name).is_some()) {
             Some(record) => record,
             None => write_if(Compare::absent(key())).await?,
         };
         // This claim is no sign that a later slot was guarded.
         self.audit(&record, last_signed.filter(|it| it.is_guarded || it.slot < slot)).await?;
         match record {
-            (floor, _) if slot < floor => Err(GuardRefusal::BelowFloor { slot, floor }),
-            (_, found) if found.has(&name, &hash) => Ok(()),
+            Record { floor, .. } if slot < floor => Err(GuardRefusal::BelowFloor { slot, floor }),
+            Record { found, .. } if found.has(&name, &hash) => Ok(()),
             _ => Err(GuardRefusal::Taken(slot)),
         }
     }
@@ -198,22 +233,45 @@ impl SharedGuard for Etcd {
         state
     }
 
+    /// It also has a record of release 0.2.0 name its home.
+    async fn probe(&self) -> Result<(), GuardFault> {
+        // etcd checks the quota and the permissions for a write whether or not its condition holds.
+        let (never, write) = (Compare::absent(self.prefix.key(ID)), self.prefix.key(&slot_name(0)));
+        let (write, reads) = (Op::put(write, ""), self.prefix.reads(None, &[]));
+        let Record { id, found, .. } =
+            self.on_record(vec![never], vec![write], reads, Pace::QUICK).await?;
+        match found.home() {
+            Some(_) => Ok(()),
+            None => self.write(Vec::new(), vec![self.prefix.bind(id, found.cluster)]).await,
+        }
+    }
+
     async fn enrol(&self, enrolment: Vec<u8>) -> Result<(), GuardFault> {
-        let write = Op::put(self.prefix.key(ENROLMENT), enrolment);
-        self.on_record(Vec::new(), vec![write], self.prefix.reads(None, &[])).await.map(drop)
+        self.write(Vec::new(), vec![Op::put(self.prefix.key(ENROLMENT), enrolment)]).await
     }
 
     async fn prune(&self, floor: Slot) -> Result<(), GuardFault> {
-        let key = self.prefix.key(FLOOR);
-        let rises = vec![Compare::less(key.clone(), digits(floor))];
-        let writes = vec![Op::put(key, digits(floor)), self.prefix.delete_claims_before(floor)];
-        self.on_record(rises, writes, self.prefix.reads(None, &[])).await.map(drop)
+        let reads = self.prefix.reads_with_claims(0..floor, 2 * pruning::CONVINCING);
+        let record = self.on_record(Vec::new(), Vec::new(), reads, Pace::BULK).await?;
+        match pruning::last_deletable(record.floor, &record.found.claims()) {
+            Some(last) => self.delete_claims(&record, last).await,
+            None => Ok(()),
+        }
     }
 
     async fn release(&self) {
         let lease = locked(&self.lease).take();
         if let Some(lease) = lease {
-            self.client.call(Revoke { lease }).await.ok();
+            self.on_lease(Revoke { lease }).await.ok();
         }
     }
+}
+
+/// Refuses an answer from another cluster than `home`, if that is known.
+fn of_cluster(home: Option<ClusterId>, answering: ClusterId) -> Result<(), GuardFault> {
+    if home.is_none_or(|it| it == answering) { Ok(()) } else { Err(GuardFault::OtherCluster) }
+}
+
+fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

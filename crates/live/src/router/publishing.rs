@@ -84,7 +84,7 @@ impl Live {
     pub(super) fn on_own_header(&mut self, header: Checked<Header>, age: Option<Duration>) {
         let (now, members) = (self.cx.now, &self.peers.members);
         self.egress.draws.on_own_header(header.id().root, header.commitment.layout().block_bytes());
-        let last = self.config.last_signed.map_or(0, |it| members.first_slot_before(it, WINDOW));
+        let last = self.config.last_used().map_or(0, |it| members.first_slot_before(it, WINDOW));
         let age = age.filter(|&age| age < WINDOW && header.slot >= last);
         let is_recent = age.is_some() || header.slot >= members.first_slot_within(WINDOW);
         if is_recent && self.egress.has_just_started(now) && self.catalog.has_room() {
@@ -104,7 +104,7 @@ impl Live {
         if !self.egress.has_just_started(self.cx.now) {
             return self.egress.set_may_have_published(self.cx.now, false);
         }
-        let (now, members, signed) = (self.cx.now, &self.peers.members, self.config.last_signed);
+        let (now, members, signed) = (self.cx.now, &self.peers.members, self.config.last_used());
         let latest = self.catalog.latest_slot();
         let is_chain_new = latest.is_none() && self.witnesses.answers >= NEW_CHAIN_ANSWERS;
         let is_settled =

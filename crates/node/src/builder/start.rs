@@ -47,9 +47,8 @@ impl Builder {
             tracing::warn!(slots, "keep_slots has no effect, since the network retains more");
         }
         config.upstreams = self.following.upstreams.iter().map(|it| it.key).collect();
-        config.last_signed = store.guard().last_slot();
-        config.last_recorded = store.guard().last_recorded();
-        config.unrecorded = store.guard().unrecorded();
+        let files = self.guards.open_files((&config, &network), &store, options);
+        files.brief(&mut config, &store);
         let socket = self.socket.map_or_else(|| bind(self.listen, self.dscp), Ok)?;
         let (local_addr, max_block_bytes) = (socket.local_addr(), config.max_block_bytes);
         config.socket = places::of_socket(local_addr);
@@ -113,11 +112,8 @@ impl Builder {
         let preparation = Preparation::new(&config);
         let items = Items::new(&config, stock, workers.coding_pool(), mailer.clone())?;
 
-        let guards = Arc::new(self.guards.open(
-            (&config, &network),
-            (disk.store(), options),
-            mailer.clone(),
-        )?);
+        let guards = self.guards.open((&config, &network), files, disk.store(), mailer.clone());
+        let guards = Arc::new(guards?);
         config.guard_mode = guards.mode();
         if config.upstreams.is_empty() {
             check_place(&config, epochs);

@@ -140,13 +140,15 @@ impl DiskThreads {
         }
     }
 
-    /// Starts the reserver's next step, if one is due. A failure is left for the publish to find.
+    /// Starts the reserver's next step, if one is due.
     pub fn reserve_ahead(&mut self, now: Time, swarm: &Swarm, guards: &Arc<Guards>) {
         let may_sign = |slot| swarm.may_reserve(now, slot);
-        let Some(step) = self.reserver.poll(now, swarm.live().members(), may_sign) else { return };
+        let step = self.reserver.poll(now, swarm.live().members(), may_sign);
+        let retry = || guards.files.is_failing().then(|| self.reserver.retry(now)).flatten();
+        let Some(step) = step.or_else(retry) else { return };
         let (store, guards, mailer) = (self.store.clone(), guards.clone(), self.mailer.clone());
         let job = move || {
-            guards.prepare(&store, step).ok();
+            guards.files.prepare(&store, step).ok();
             mailer.send_blocking(|driver| driver.disk.reserver.on_done(driver.now.time));
         };
         self.guard = self.guard.take().or_else(|| Crew::new("guard", 1, 0, 2).ok());

@@ -157,7 +157,7 @@ impl Driver {
             }
             std::thread::sleep(STOP_POLL);
         };
-        guards.release_early(&store);
+        guards.files.release_early(&store);
         drop(store);
         refusal.map_or(Ok(()), Err)
     }
@@ -255,6 +255,7 @@ impl Driver {
         self.feeder.tick(self.engine.swarm());
         self.disk.reserve_ahead(self.now.time, self.engine.swarm(), &self.guards);
         self.guards.warn_of_spare(self.swarm());
+        self.guards.files.log_fault();
         if self.disk.reserver.is_watching() {
             pause = pause.min(crate::reserver::POLL_GAP / 2);
         }

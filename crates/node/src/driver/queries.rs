@@ -122,8 +122,10 @@ impl Driver {
             lacked_slots: self.lacked_slots(),
             is_set_disputed: self.is_set_disputed(),
             may_have_cut_roster: self.may_have_cut_roster(),
-            has_file_fault: self.store().lasting_fault().is_some(),
-            is_disk_stalled: self.disk.write_time() >= SLOW_DISK,
+            has_file_fault: self.store().lasting_fault().is_some()
+                || self.guards.files.fault().is_some(),
+            is_disk_stalled: self.disk.write_time() >= SLOW_DISK || self.guards.files.is_frozen(),
+            has_guard_fault: self.guards.fault().is_some(),
         };
         let told = &mut self.clients.callers.faults;
         told.1 = self.now.real;

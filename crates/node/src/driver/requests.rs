@@ -80,10 +80,9 @@ impl Driver {
 
     /// The first of this node's slots for which neither the signer, a stream nor the guard would refuse a new block.
     pub(super) fn next_turn(&self) -> Option<Slot> {
-        let (streams, guard) = (&self.items.planner.streams.outbound, self.store().guard());
-        let is_used = |slot| {
-            streams.admits(slot, None).is_err() || guard.is_used(slot) || self.guards.is_used(slot)
-        };
+        let streams = &self.items.planner.streams.outbound;
+        let is_used =
+            |slot| streams.admits(slot, None).is_err() || self.guards.is_used(self.store(), slot);
         self.swarm().next_turn_without(is_used)
     }
 

@@ -1,35 +1,33 @@
-//! What must allow a signature besides the data directory's guard: a second file beside the key, or a shared guard.
+//! What must allow a signature besides the protocol: the guard files of this host, and any shared guard.
 //!
-//! Each only adds refusals. A block whose header this key is known to have signed needs neither, since the signer then
+//! Each only adds refusals. A block whose header this key is known to have signed needs only the data directory's file, since the signer then
 //! allows no other root.
 
+mod files;
+#[cfg(feature = "etcd")]
+pub mod floor;
+mod places;
 mod settings;
 mod shared;
 mod status;
+mod yielding;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock, mpsc};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use swell_codec::Root;
 use swell_guard::GuardFault;
 use swell_protocol::{GuardMode, Slot, Swarm};
-use swell_store::{GuardError, SecondGuard, Store};
+use swell_store::Store;
 
+pub use self::files::{DISK_PATIENCE, GuardFiles};
 pub use self::settings::{GuardInit, GuardSettings, GuardSetupError, Network};
 pub use self::shared::{Claimant, SharedLink, hash_block};
 pub use self::status::{GuardKind, Role, SigningStatus};
-use crate::driver::crew::Crew;
-use crate::reserver::Step;
-
-/// More jobs for the second file than this run on their callers' threads.
-const MAX_SECOND_JOBS: usize = 4;
 
 /// A running node's guards.
 pub struct Guards {
     kind: GuardKind,
-    second: Option<Arc<SecondGuard>>,
-    /// The second file's thread, from its first use on. Starting one for each block took longer than a fast disk's sync.
-    second_crew: OnceLock<Option<Crew>>,
+    pub files: GuardFiles,
     pub shared: Option<SharedLink>,
     /// True while the log has said that this spare will not take over by itself.
     has_warned: AtomicBool,
@@ -45,61 +43,9 @@ impl Guards {
         }
     }
 
-    /// Syncs in both files that `slot` may be signed, as a stream if `is_stream`.
-    pub fn reserve(&self, store: &Store, slot: Slot, is_stream: bool) -> Result<(), GuardError> {
-        let first = || {
-            store.reserve(slot)?;
-            if is_stream { store.guard().begin_stream(slot) } else { Ok(()) }
-        };
-        self.in_both(first, move |second| second.reserve(slot))
-    }
-
-    /// Binds a reserved slot to `root` in both files.
-    pub fn record(&self, store: &Store, slot: Slot, root: Root) -> Result<(), GuardError> {
-        match &self.second {
-            Some(second) => second.record_with(store.guard(), slot, root),
-            None => store.guard().record(slot, root),
-        }
-    }
-
-    /// Does a step of the reserver's, which so learns the time of the slower file.
-    pub fn prepare(&self, store: &Store, step: Step) -> Result<(), GuardError> {
-        let first = store.guard();
-        match step {
-            Step::Probe => self.in_both(|| Ok(first.probe()?), |second| Ok(second.probe()?)),
-            Step::Reserve(slot) => {
-                self.in_both(|| first.reserve_early(slot), move |second| second.reserve_early(slot))
-            }
-        }
-    }
-
-    /// Frees the slots that were only reserved early. If this fails, the next process loses that turn.
-    pub fn release_early(&self, store: &Store) {
-        self.in_both(|| Ok(store.guard().release_early()?), |it| Ok(it.release_early()?)).ok();
-    }
-
-    /// Runs the two at once, so that a block waits for one sync. With no thread to spare, they take turns.
-    fn in_both(
-        &self,
-        on_first: impl FnOnce() -> Result<(), GuardError>,
-        on_second: impl Fn(&SecondGuard) -> Result<(), GuardError> + Copy + Send + 'static,
-    ) -> Result<(), GuardError> {
-        let Some(second) = &self.second else { return on_first() };
-        let crew = || Crew::new("second", 1, 0, MAX_SECOND_JOBS).ok();
-        let ((done, outcome), lent) = (mpsc::channel(), second.clone());
-        let job = move || _ = done.send(on_second(&lent));
-        // A job that the crew refuses is dropped, and so ends the wait for its outcome.
-        if let Some(crew) = self.second_crew.get_or_init(crew) {
-            crew.spawn(job);
-        } else {
-            drop(job);
-        }
-        on_first().and(outcome.recv().unwrap_or_else(|_| on_second(second)))
-    }
-
     /// True if one of them would refuse any new block for `slot`. It never waits.
-    pub fn is_used(&self, slot: Slot) -> bool {
-        self.second.as_ref().is_some_and(|second| second.is_used(slot))
+    pub fn is_used(&self, store: &Store, slot: Slot) -> bool {
+        self.files.is_used(store, slot)
             || self.shared.as_ref().is_some_and(|shared| slot < shared.floor())
     }
 
@@ -119,4 +65,8 @@ impl Guards {
         }
         self.has_warned.fetch_and(needs_promotion, Relaxed);
     }
+}
+
+fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -8,9 +8,10 @@ use std::sync::Arc;
 
 use swell_guard::{EtcdAccess, GuardFault, GuardSetting, SharedGuard, id_file};
 use swell_protocol::{Config, Slot};
-use swell_store::{Options, SecondGuard, Store};
+use swell_store::{Options, Store};
 
-use super::{GuardKind, Guards, SharedLink};
+use super::places::{Folders, Places};
+use super::{GuardFiles, GuardKind, Guards, SharedLink};
 use crate::config::{self, ConfigFile, FileError};
 use crate::driver::inbox::Mailer;
 use crate::start_error::StartError;
@@ -24,7 +25,7 @@ pub struct GuardSettings {
     pub access: EtcdAccess,
     pub id_file: Option<PathBuf>,
     /// Where the second guard file is kept.
-    pub folder: Option<PathBuf>,
+    pub folders: Folders,
 }
 
 /// What [`Builder::init_guard`](crate::Builder::init_guard) has done.
@@ -84,15 +85,12 @@ impl GuardSettings {
     pub fn of(file: &ConfigFile) -> Result<Self, StartError> {
         let setting = file.guard.clone().unwrap_or_default();
         let is_etcd = matches!(setting, GuardSetting::Etcd(_));
-        let beside_key = file.key_file.parent().filter(|_| file.key_file.is_file());
         Ok(Self {
             setting,
             custom: None,
             access: if is_etcd { read_access(file)? } else { EtcdAccess::default() },
             id_file: Some(file.guard_id_path()),
-            folder: (file.guard_dir.clone())
-                .or_else(|| second_state_directory(&file.data_dir))
-                .or(beside_key.map(Path::to_owned)),
+            folders: Folders::of(file),
         })
     }
 
@@ -120,49 +118,47 @@ impl GuardSettings {
         }
     }
 
-    /// Where the second guard file is to be. A shared guard needs none.
-    pub fn second_file(&self, network: &Network) -> Option<PathBuf> {
-        let is_needed = matches!(self.kind(), GuardKind::Peers | GuardKind::Local);
-        self.second_path(network).filter(|_| is_needed)
+    /// A shared guard needs no second guard file.
+    pub fn keeps_second_file(&self) -> bool {
+        matches!(self.kind(), GuardKind::Peers | GuardKind::Local)
     }
 
-    /// Where that file is, if the key has ever run with no shared guard.
-    pub fn second_path(&self, network: &Network) -> Option<PathBuf> {
-        Some(self.folder.as_ref()?.join(format!("signed-{}-{}", &network.key[..8], network.id)))
+    /// Where the key's guard files outside the data directory are.
+    pub fn places(&self, network: &Network) -> Places<'_> {
+        Places {
+            folders: &self.folders,
+            name: format!("signed-{}-{}", &network.key[..8], network.id),
+        }
     }
 
-    /// Opens the second file, or starts to poll the shared guard. A follower signs no header, and has neither.
+    /// Opens the guard files. A follower signs no header, and has only the data directory's.
+    pub fn open_files(
+        &self,
+        (config, network): (&Config, &Network),
+        store: &Store,
+        options: Options,
+    ) -> GuardFiles {
+        if !config.upstreams.is_empty() {
+            return GuardFiles::default();
+        }
+        GuardFiles::open(&self.places(network), self.keeps_second_file(), (config, store), options)
+    }
+
+    /// Starts to poll the shared guard, if a validator has one.
     pub fn open(
         &self,
         (config, network): (&Config, &Network),
-        (store, options): (&Store, Options),
+        files: GuardFiles,
+        store: &Store,
         mailer: Mailer,
     ) -> Result<Guards, StartError> {
-        let mut guards = Guards {
-            kind: GuardKind::Peers,
-            second: None,
-            second_crew: Default::default(),
-            shared: None,
-            has_warned: false.into(),
+        let (kind, shared) = match config.upstreams.is_empty() {
+            true => (self.kind(), self.shared(network)?),
+            false => (GuardKind::Peers, None),
         };
-        if !config.upstreams.is_empty() {
-            return Ok(guards);
-        }
-        guards.kind = self.kind();
-        if let Some(guard) = self.shared(network)? {
-            guards.shared = Some(SharedLink::start(guard, store, mailer)?);
-        } else if let Some(path) = self.second_file(network) {
-            match SecondGuard::open(&path, &config.chain, &config.key, options) {
-                Ok(second) => guards.second = Some(second.into()),
-                Err(error) => tracing::warn!(
-                    %error,
-                    path = %path.display(),
-                    "cannot keep a second guard file, so a lost data directory loses the record of signed slots; \
-                     set `guard_dir` to a folder that this node may write to"
-                ),
-            }
-        }
-        Ok(guards)
+        let start = |guard| SharedLink::start(guard, files.recorded(store), store, mailer);
+        let shared = shared.map(start).transpose()?;
+        Ok(Guards { kind, files, shared, has_warned: false.into() })
     }
 }
 
@@ -185,13 +181,6 @@ impl ConfigFile {
     pub fn guard_id_path(&self) -> PathBuf {
         self.guard_id_file.clone().unwrap_or_else(|| id_file::beside(&self.key_file))
     }
-}
-
-/// A folder of the service's that does not hold the data directory, if systemd has made several.
-fn second_state_directory(data_dir: &Path) -> Option<PathBuf> {
-    let folders = Vec::from_iter(std::env::split_paths(&std::env::var_os("STATE_DIRECTORY")?));
-    let is_apart = |folder: &&PathBuf| !data_dir.starts_with(folder);
-    folders.iter().rfind(is_apart).filter(|_| folders.len() > 1).cloned()
 }
 
 fn read_access(file: &ConfigFile) -> Result<EtcdAccess, StartError> {

@@ -1,8 +1,12 @@
 //! A node's use of its shared guard, on a thread of its own: claims for its blocks, and a poll that keeps the lease.
+//!
+//! A guard can answer polls and still refuse every claim: it may be full or read-only, or have a floor far ahead. So its health has
+//! three parts: the last poll, the last claim or probe, and the floor. Only the first decides the lease, with which the node
+//! also serves other keys.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::time::Duration;
 
 use rayon::ThreadPool;
@@ -11,12 +15,14 @@ use swell_guard::{
     GuardFault, GuardId, GuardPoll, GuardRefusal, GuardState, LastSigned, SharedGuard, SlotClaim,
 };
 use swell_protocol::wire::Field;
-use swell_protocol::{Enrolment, GuardLease, GuardNews, Input, Slot};
+use swell_protocol::{Enrolment, GuardLease, GuardNews, Input, Reason, Slot, Time};
 use swell_store::Store;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::locked;
+use super::yielding::Yielding;
 use crate::driver::Driver;
 use crate::driver::inbox::Mailer;
 use crate::error::Error;
@@ -31,9 +37,11 @@ const PATIENCE: Duration = Duration::from_secs(4);
 const RETRY_GAP: Duration = Duration::from_millis(50);
 /// A stop waits this long to give up the lease, which otherwise runs out.
 const RELEASE_PATIENCE: Duration = Duration::from_millis(500);
+/// Each probe costs etcd one sync.
+const PROBE_GAP: Duration = Duration::from_secs(2);
 /// Old claims are deleted this often at most.
 const PRUNE_GAP: Duration = Duration::from_secs(10);
-/// So many slots' offers are remembered, which is more than can be on time at once.
+/// So many slots' offers and signatures are remembered, which is more than can be on time at once.
 const MAX_OFFERS: usize = 1024;
 
 /// A block is hashed in parts of this length, so that all coding threads can help.
@@ -84,8 +92,14 @@ struct Memory {
     floor: Slot,
     /// What each slot has been claimed for. A claim that has timed out may yet succeed.
     offers: BTreeMap<Slot, Offer>,
-    /// The newest slot that the key is known to have signed, or that this process has claimed.
-    last_signed: Option<Slot>,
+    /// The latest slots that the key is known to have signed, or that this process has claimed.
+    signed: BTreeSet<Slot>,
+    /// The last live slot at the last poll, unless the chain has yet to tell its slot. Later ones may be false.
+    horizon: Option<Slot>,
+    /// Why the last claim or probe has failed, if it has.
+    write_fault: Option<GuardFault>,
+    /// The fault that the log has named last.
+    logged: Option<GuardFault>,
     /// The first slot that this data directory has claimed, and from which record.
     first_claimed: Option<(GuardId, Slot)>,
     /// What the data directory says of that.
@@ -93,15 +107,23 @@ struct Memory {
     /// The last enrolment that this process has made, and the last that it has stored.
     enrolment: Option<Enrolment>,
     stored_enrolment: Option<Enrolment>,
+    /// True if the last poll has found an enrolment.
+    is_enrolled: bool,
     /// The floor that the key's certified blocks allow.
     prunable: Slot,
 }
 
 impl SharedLink {
-    pub fn start(guard: Arc<dyn SharedGuard>, store: &Store, mailer: Mailer) -> io::Result<Self> {
-        let (first_noted, last_signed) = (store.first_guarded(), store.guard().last_recorded());
+    /// `signed` has the slots that this host's guard files show.
+    pub fn start(
+        guard: Arc<dyn SharedGuard>,
+        signed: BTreeSet<Slot>,
+        store: &Store,
+        mailer: Mailer,
+    ) -> io::Result<Self> {
+        let first_noted = store.first_guarded();
         let memory =
-            Memory { first_claimed: first_noted, first_noted, last_signed, ..Memory::default() };
+            Memory { first_claimed: first_noted, first_noted, signed, ..Memory::default() };
         let (health, is_stopping) = Default::default();
         let inner = Arc::new(Inner { guard, health, is_stopping, memory: memory.into() });
         let ((alive, ended), watcher) = (mpsc::channel(), inner.clone());
@@ -109,6 +131,7 @@ impl SharedLink {
             let mut is_stopping = watcher.is_stopping.subscribe();
             tokio::select! {
                 () = watcher.watch(&mailer) => {}
+                () = watcher.tend() => {}
                 _ = is_stopping.wait_for(|it| *it) => {}
             }
             timeout(RELEASE_PATIENCE, watcher.guard.release()).await.ok();
@@ -125,9 +148,9 @@ impl SharedLink {
         self.inner.memory().floor
     }
 
-    /// Why the last poll has failed, if it has.
+    /// Why a claim would fail for every slot that is on time.
     pub fn fault(&self) -> Option<GuardFault> {
-        self.inner.health.borrow().clone()?.err()
+        self.inner.fault()
     }
 
     /// Has the guard give `slot` to a block, or to a stream.
@@ -160,14 +183,37 @@ impl SharedLink {
     /// Gives up the lease, and waits a moment for that.
     pub fn stop(&self) {
         self.inner.is_stopping.send_replace(true);
-        let ended = self.ended.lock().unwrap_or_else(PoisonError::into_inner);
-        ended.recv_timeout(RELEASE_PATIENCE).ok();
+        locked(&self.ended).recv_timeout(RELEASE_PATIENCE).ok();
     }
 }
 
 impl Inner {
     fn memory(&self) -> MutexGuard<'_, Memory> {
-        self.memory.lock().unwrap_or_else(PoisonError::into_inner)
+        locked(&self.memory)
+    }
+
+    fn fault(&self) -> Option<GuardFault> {
+        let of_poll = self.health.borrow().clone()?.err();
+        let Memory { floor, horizon, ref write_fault, .. } = *self.memory();
+        let of_floor = horizon.filter(|&it| floor > it).map(|_| GuardFault::FloorAhead(floor));
+        of_poll.or(write_fault.clone()).or(of_floor)
+    }
+
+    /// Logs a fault when it begins or changes its kind, and when it ends.
+    fn log_fault(&self) {
+        let (fault, kind) = (self.fault(), std::mem::discriminant::<GuardFault>);
+        let last = std::mem::replace(&mut self.memory().logged, fault.clone());
+        match fault {
+            _ if last.as_ref().map(kind) == fault.as_ref().map(kind) => {}
+            Some(fault) => tracing::error!("{fault}"),
+            None => tracing::info!("the shared guard can be used again"),
+        }
+    }
+
+    /// Takes the outcome of a claim or a probe. The next poll forgets it if it fails too, and then names the fault itself.
+    fn on_write(&self, fault: Option<GuardFault>) {
+        self.memory().write_fault = fault;
+        self.log_fault();
     }
 
     /// Waits for a guard that is out of reach, since nothing should be offered that may then hang in doubt.
@@ -187,16 +233,22 @@ impl Inner {
         self.check(slot, deadline).await?;
         let (block, replaces) = self.memory().offer(slot, claimant)?;
         let (id, mut fault) = (self.guard.id(), no_answer());
-        let claim = SlotClaim { slot, block, replaces, last_signed: self.memory().last_signed(id) };
+        let last_signed = self.memory().last_signed(id, slot);
+        let claim = SlotClaim { slot, block, replaces, last_signed };
         while Instant::now() < deadline
             && let Ok(outcome) = timeout_at(deadline, self.guard.claim(claim)).await
         {
             match outcome {
                 Ok(()) => {
                     self.memory().on_claimed(id, slot);
+                    self.on_write(None);
                     return Ok(());
                 }
                 Err(GuardRefusal::Fault(cause @ GuardFault::Unreachable(_))) => fault = cause,
+                Err(GuardRefusal::Fault(cause)) => {
+                    fault = cause;
+                    break;
+                }
                 Err(refusal) => {
                     // The block that has the slot may yet be published here.
                     if refusal == GuardRefusal::Taken(slot) {
@@ -207,66 +259,124 @@ impl Inner {
             }
             sleep(RETRY_GAP).await;
         }
+        self.on_write(Some(fault.clone()));
         Err(fault.into())
     }
 
     /// Polls the guard and tells the protocol, until the node stops.
     async fn watch(&self, mailer: &Mailer) {
-        let mut prune_at = Instant::now();
-        let look =
-            |driver: &mut Driver| (driver.swarm().wants_lease(), driver.swarm().last_signed());
-        while let Some((wants_lease, signed)) = mailer.ask(look).await {
+        let mut yielding = Yielding::default();
+        while let Some(look) = mailer.ask(Look::at).await {
             let last_signed = {
                 let mut memory = self.memory();
-                memory.last_signed = memory.last_signed.max(signed);
-                memory.last_signed(self.guard.id())
+                look.last_signed.into_iter().for_each(|slot| memory.on_signed(slot));
+                memory.horizon = look.is_slot_known.then_some(look.last_live);
+                memory.last_signed(self.guard.id(), look.last_live)
             };
+            let wants_lease = look.wants_lease && !yielding.abstains(Instant::now());
             let state = timeout(PATIENCE, self.guard.poll(GuardPoll { wants_lease, last_signed }));
             let state = state.await.unwrap_or_else(|_| Err(no_answer()));
             self.report(&state, mailer);
-            let (enrolment, is_new, prunable) = {
-                let memory = self.memory();
-                (memory.enrolment, memory.enrolment != memory.stored_enrolment, memory.prunable)
-            };
-            // Whatever fails here is tried again after a later poll.
-            if let Ok(GuardState { enrolment: stored, floor, .. }) = state {
-                // A record that has a new id has no enrolment, and the old one still holds.
-                if let Some(it) = enrolment.filter(|_| is_new || stored.is_none()) {
-                    if let Ok(Ok(())) = timeout(PATIENCE, self.guard.enrol(it.encoded())).await {
-                        self.memory().stored_enrolment = enrolment;
-                    }
-                } else if prunable > floor && Instant::now() >= prune_at {
-                    prune_at = Instant::now() + PRUNE_GAP;
-                    timeout(PATIENCE, self.guard.prune(prunable)).await.ok();
-                }
+            let is_holder = state.is_ok_and(|it| it.lease.is_some());
+            // The twin may have other credentials. The guard's other faults stop it too.
+            let is_denied = matches!(self.fault(), Some(GuardFault::Denied(_)));
+            let is_unfit = is_holder && look.hears_spare && (look.cannot_sign || is_denied);
+            if yielding.is_due(Instant::now(), is_unfit) {
+                tracing::warn!(
+                    "this node cannot sign, and leaves its key to the spare; see swell status"
+                );
+                timeout(PATIENCE, self.guard.release()).await.ok();
             }
             sleep(POLL_GAP).await;
+        }
+    }
+
+    /// Makes the writes that no block waits for, after each poll that succeeds. They are apart from the polls so that they
+    /// cannot delay the lease.
+    async fn tend(&self) {
+        let mut health = self.health.subscribe();
+        let (mut probe_at, mut prune_at, mut pruned) = (Instant::now(), Instant::now(), 0);
+        while health.changed().await.is_ok() {
+            if *health.borrow_and_update() != Some(Ok(())) {
+                continue;
+            }
+            let (enrolment, prunable, has_failed) = {
+                let memory = self.memory();
+                // A record that has a new id has no enrolment, and the old one still holds.
+                let is_new = memory.enrolment != memory.stored_enrolment || !memory.is_enrolled;
+                (memory.enrolment.filter(|_| is_new), memory.prunable, memory.write_fault.is_some())
+            };
+            // Whatever fails here is tried again after a later poll.
+            if let Some(it) = enrolment
+                && let Ok(Ok(())) = timeout(PATIENCE, self.guard.enrol(it.encoded())).await
+            {
+                self.memory().stored_enrolment = enrolment;
+            }
+            if has_failed || Instant::now() >= probe_at {
+                let outcome = timeout(PATIENCE, self.guard.probe()).await;
+                self.on_write(outcome.unwrap_or_else(|_| Err(no_answer())).err());
+                probe_at = Instant::now() + PROBE_GAP;
+            } else if prunable != pruned && Instant::now() >= prune_at {
+                prune_at = Instant::now() + PRUNE_GAP;
+                if let Ok(Ok(())) = timeout(PATIENCE, self.guard.prune(prunable)).await {
+                    pruned = prunable;
+                }
+            }
         }
     }
 
     fn report(&self, state: &Result<GuardState, GuardFault>, mailer: &Mailer) {
         let (lease, enrolment) = match state {
             Ok(state) => {
-                self.memory().floor = state.floor;
+                let mut memory = self.memory();
+                (memory.floor, memory.is_enrolled) = (state.floor, state.enrolment.is_some());
                 let held = state.lease.map(|revision| GuardLease::Held { revision });
                 let enrolment = state.enrolment.as_ref().and_then(|it| Enrolment::decoded(it).ok());
                 (held.unwrap_or(GuardLease::Elsewhere), enrolment)
             }
-            Err(_) => (GuardLease::Unreachable, None),
-        };
-        let last = self.health.send_replace(Some(state.clone().map(drop)));
-        let kind = std::mem::discriminant::<GuardFault>;
-        match (last.and_then(Result::err), state) {
-            (Some(_), Ok(_)) => tracing::info!("the shared guard can be used again"),
-            (last, Err(fault)) if last.as_ref().map(kind) != Some(kind(fault)) => {
-                tracing::error!("{fault}");
+            Err(_) => {
+                self.memory().write_fault = None;
+                (GuardLease::Unreachable, None)
             }
-            _ => {}
-        }
+        };
+        self.health.send_replace(Some(state.clone().map(drop)));
+        self.log_fault();
         mailer.send_blocking(move |driver| {
             let news = enrolment.map(GuardNews::Enrolled).into_iter();
             news.chain([GuardNews::Lease(lease)]).for_each(|it| driver.handle(Input::Guard(it)));
         });
+    }
+}
+
+/// What a poll needs to know of the node.
+struct Look {
+    wants_lease: bool,
+    hears_spare: bool,
+    /// True if something on this host stops every signature.
+    cannot_sign: bool,
+    last_signed: Option<Slot>,
+    last_live: Slot,
+    is_slot_known: bool,
+}
+
+impl Look {
+    fn at(driver: &mut Driver) -> Self {
+        use Reason::{Ahead, Behind, LacksSet, Outvoted, SetDisputed, SetEnded};
+        let hears_spare = driver.swarm().hears_spare();
+        let is_out_of_step = hears_spare
+            && matches!(
+                driver.readiness(),
+                Err(Ahead | Behind | LacksSet | Outvoted | SetDisputed | SetEnded)
+            );
+        let (swarm, members) = (driver.swarm(), driver.swarm().live().members());
+        Self {
+            wants_lease: swarm.wants_lease(),
+            hears_spare,
+            cannot_sign: is_out_of_step || driver.guards.files.is_failing(),
+            last_signed: swarm.last_signed(),
+            last_live: *members.live_slots().end(),
+            is_slot_known: members.follows_clock() || members.time_into_slot(Time::NEVER).is_some(),
+        }
     }
 }
 
@@ -290,13 +400,22 @@ impl Memory {
         }
     }
 
+    fn on_signed(&mut self, slot: Slot) {
+        self.signed.insert(slot);
+        if self.signed.len() > MAX_OFFERS {
+            self.signed.pop_first();
+        }
+    }
+
     fn on_claimed(&mut self, id: GuardId, slot: Slot) {
-        self.last_signed = self.last_signed.max(Some(slot));
+        self.on_signed(slot);
         self.first_claimed = self.first_claimed.filter(|it| it.0 == id).or(Some((id, slot)));
     }
 
-    fn last_signed(&self, id: GuardId) -> Option<LastSigned> {
-        let slot = self.last_signed?;
+    /// The slot by which the guard sees that it has lost a claim. One that is beyond `near` and the live slots may have been signed
+    /// under a wrong clock before the key had the guard, and is left out.
+    fn last_signed(&self, id: GuardId, near: Slot) -> Option<LastSigned> {
+        let slot = *self.signed.range(..=near.max(self.horizon.unwrap_or(0))).next_back()?;
         let is_guarded = self.first_claimed.is_some_and(|first| first.0 == id && first.1 <= slot);
         Some(LastSigned { slot, is_guarded })
     }

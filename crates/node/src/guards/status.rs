@@ -15,12 +15,15 @@ pub struct SigningStatus {
     pub role: Role,
     /// True for a spare that will not take over after a crash until it is promoted.
     pub needs_promotion: bool,
-    /// Why the shared guard cannot be used, so that the node skips its turns.
+    /// Why the shared guard or the second guard file cannot be used, so that the node skips its turns.
     pub guard_fault: Option<String>,
     /// The shared guard refuses all lower slots.
     pub guard_floor: Option<u64>,
     /// The second guard file, if the node has one.
     pub second_guard_file: Option<String>,
+    /// Why a guard file outside the data directory is not in use. The node signs, and may do so twice if it loses that directory.
+    #[serde(default)]
+    pub guard_warning: Option<String>,
 }
 
 /// What must allow a signature, besides the node's own record.
@@ -60,9 +63,10 @@ impl Guards {
                 SigningRole::Spare => Role::Spare,
             },
             needs_promotion: self.needs_promotion(swarm),
-            guard_fault: self.fault().map(|fault| fault.to_string()),
+            guard_fault: self.fault().map(|fault| fault.to_string()).or_else(|| self.files.fault()),
             guard_floor: self.shared.as_ref().map(|it| it.floor()),
-            second_guard_file: self.second.as_ref().map(|it| it.path().display().to_string()),
+            second_guard_file: self.files.second_path().map(|it| it.display().to_string()),
+            guard_warning: self.files.exposure().map(Into::into),
         }
     }
 

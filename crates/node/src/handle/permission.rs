@@ -13,10 +13,7 @@ use super::Node;
 use super::jobs::permit;
 use super::publish::shows_slot_ended;
 use crate::error::Error;
-use crate::guards::{Claimant, Guards};
-
-/// A disk that has not synced one page in this time is frozen, and the block would be far too late.
-const DISK_PATIENCE: Duration = Duration::from_secs(5);
+use crate::guards::{Claimant, DISK_PATIENCE, Guards};
 
 /// A wait this long is what has made a block miss its slot.
 const LONG_WAIT: Duration = Duration::from_secs(1);
@@ -42,7 +39,7 @@ impl<'a> Permission<'a> {
         let (slot, is_signed) = (self.slot, self.is_signed);
         self.on_disk(move |guards, store| match is_signed && !is_stream {
             true => store.reserve(slot),
-            false => guards.reserve(store, slot, is_stream),
+            false => guards.files.reserve(store, slot, is_stream),
         })
         .await
     }
@@ -68,7 +65,7 @@ impl<'a> Permission<'a> {
             if is_signed {
                 store.guard().record(slot, root)
             } else {
-                guards.record(store, slot, root)
+                guards.files.record(store, slot, root)
             }
         })
         .await

@@ -56,7 +56,7 @@ pub use feed::FeedLine;
 use lobby::Lobby;
 use memory::Budget;
 use scrapes::Scrapes;
-pub use tls::{Tls, public_key_of, read_certificates, tls_provider};
+pub use tls::{Tls, Trust, client_tls, public_key_of, read_certificates, tls_provider};
 
 /// Connections that may wait to be accepted. The usual 128 are too few for a client that asks for a
 /// backlog of blocks at once, and each one beyond them is retried only after a second.

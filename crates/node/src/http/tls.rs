@@ -1,5 +1,6 @@
 //! The certificate with which the API meets other hosts.
 
+mod client;
 mod p521;
 
 use std::net::SocketAddr;
@@ -13,6 +14,7 @@ use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{InconsistentKeys, RootCertStore, ServerConfig};
 use tokio_rustls::TlsAcceptor;
 
+pub use self::client::{Trust, client_tls};
 pub use self::p521::tls_provider;
 use super::locked;
 use crate::config::{
@@ -79,29 +81,45 @@ fn pair(
     (cert_file, chain): (&Path, Vec<CertificateDer<'static>>),
     (key_file, key): (&Path, &str),
 ) -> Result<Arc<ServerConfig>, FileError> {
-    let key = PrivateKeyDer::from_pem_slice(key.as_bytes()).map_err(|_| {
-        FileError::new(key_file, "it has no private key; give one in PEM, with no passphrase")
+    let certified = certified(chain, key).map_err(|unsuited| match unsuited {
+        Unsuited::Chain(problem) => FileError::new(cert_file, problem),
+        Unsuited::Key(problem) => FileError::new(key_file, problem),
     })?;
-    let provider = tls_provider();
+    let builder = ServerConfig::builder_with_provider(tls_provider());
+    let builder = builder.with_safe_default_protocol_versions().expect("ring has them");
+    Ok(Arc::new(builder.with_no_client_auth().with_cert_resolver(certified)))
+}
+
+/// What is wrong with a certificate chain, or with its key.
+enum Unsuited {
+    Chain(String),
+    Key(String),
+}
+
+/// A chain, which must not be empty, with the first certificate's key in PEM.
+fn certified(
+    chain: Vec<CertificateDer<'static>>,
+    key: &str,
+) -> Result<Arc<SingleCertAndKey>, Unsuited> {
+    let key = PrivateKeyDer::from_pem_slice(key.as_bytes()).map_err(|_| {
+        Unsuited::Key("it has no private key; give one in PEM, with no passphrase".into())
+    })?;
     let public = public_key_of(&chain[0]).map_err(|error| {
-        FileError::new(cert_file, format!("it cannot be used ({error}); give an X.509 certificate"))
+        Unsuited::Chain(format!("it cannot be used ({error}); give an X.509 certificate"))
     })?;
     let unsuited = |error: rustls::Error| {
         let advice =
             "give the key of the first certificate, in RSA, P-256, P-384, P-521 or Ed25519";
-        FileError::new(key_file, format!("it does not suit the certificate ({error}); {advice}"))
+        Unsuited::Key(format!("it does not suit the certificate ({error}); {advice}"))
     };
     let key = match p521::load(&key) {
         Some(key) => key,
-        None => provider.key_provider.load_private_key(key).map_err(unsuited)?,
+        None => tls_provider().key_provider.load_private_key(key).map_err(unsuited)?,
     };
     if key.public_key() != Some(public) {
         return Err(unsuited(InconsistentKeys::KeyMismatch.into()));
     }
-    let certified = Arc::new(SingleCertAndKey::from(CertifiedKey::new(chain, key)));
-    let builder = ServerConfig::builder_with_provider(provider);
-    let builder = builder.with_safe_default_protocol_versions().map_err(unsuited)?;
-    Ok(Arc::new(builder.with_no_client_auth().with_cert_resolver(certified)))
+    Ok(Arc::new(CertifiedKey::new(chain, key).into()))
 }
 
 /// The key in a certificate of any version. rustls reads one of version 1 only as an authority's.

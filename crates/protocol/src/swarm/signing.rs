@@ -20,6 +20,11 @@ impl Swarm {
         self.signer.last_signed(self.live.members())
     }
 
+    /// True while a twin is heard to stand by, and so could take over.
+    pub fn hears_spare(&self) -> bool {
+        self.signer.hears_spare(self.now)
+    }
+
     /// True if this process should take or renew its shared guard's lease: it hears its peers, or has none.
     pub fn wants_lease(&self) -> bool {
         self.signer.wants_lease(self.now, self.live.members())

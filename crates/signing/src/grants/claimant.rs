@@ -59,7 +59,7 @@ impl Claimant {
             past: Past::default(),
             unused: Vec::new(),
             first_held_in: None,
-            last_used: config.last_signed,
+            last_used: config.last_used(),
             paths: BTreeMap::new(),
             is_unopposed: false,
             has_claimed: false,

@@ -100,12 +100,19 @@ impl Signer {
         };
         *until = end.max(*until);
         // A winner that has never had the key may fail to get it, and then this process should still try.
+        // Only an unguarded winner is `Active`, which shows that the key has left the guard that this disk had.
+        let has_left_guard = winner == Rank::Active && self.claimant.role == Role::Guarded;
         if winner >= Rank::Returning
             && self.config.guard_mode == GuardMode::Peers
-            && self.claimant.intent() != Intent::None
+            && (self.claimant.intent() != Intent::None || has_left_guard)
         {
             self.claimant.role = Role::Spare { ticket: self.rng.random(), successor: None };
         }
+    }
+
+    /// True while a twin is heard to stand by.
+    pub fn hears_spare(&self, now: Time) -> bool {
+        self.twins.has_yielded(now)
     }
 
     /// The key has signed that it goes to the spare with this ticket.

@@ -11,14 +11,14 @@
 use std::fs::{self, OpenOptions, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use swell_codec::Root;
 use swell_protocol::{ChainId, SecretKey, Slot};
 
-use super::state::{Claim, State};
-use super::{Guard, GuardError, NAME};
+use super::state::{Claim, State, merge};
+use super::{Guard, GuardError, GuardHistory, NAME};
 use crate::disk::{Directory, Disk, File, Lock};
 use crate::frame::Seal;
 use crate::mutex::locked;
@@ -31,6 +31,8 @@ const LOCK_PATIENCE: (Duration, Duration) = (Duration::from_secs(3), Duration::f
 pub struct SecondGuard {
     guard: Guard,
     place: OneFile,
+    /// The error of the last attempt to use the file, if that has failed.
+    fault: Mutex<Option<String>>,
 }
 
 impl SecondGuard {
@@ -43,19 +45,42 @@ impl SecondGuard {
         options: Options,
     ) -> io::Result<Self> {
         let options = Options { rounds: 1, ..options };
-        let second =
-            Self { guard: Guard::new(Seal::new(chain, key), options), place: OneFile::at(path)? };
+        let (guard, place) = (Guard::new(Seal::new(chain, key), options), OneFile::at(path)?);
+        let second = Self { guard, place, fault: Mutex::default() };
         let is_new = second.place.create(NAME)?.bytes()? == 0;
-        match second.locked(|_| Ok::<_, io::Error>(())) {
-            Err(error) if is_new => Err(error),
+        match second.locked(|_| Ok(())) {
+            Err(GuardError::Io(error)) if is_new => Err(error),
             _ => Ok(second),
         }
     }
 
-    /// The last slot whose root is in the file at this path. It takes no lock, so a node may be running.
-    pub fn last_signed(path: &Path, chain: &ChainId, key: &SecretKey) -> io::Result<Option<Slot>> {
-        let guard = Guard::new(Seal::new(chain, key), Options::default());
-        if path.exists() { guard.peek_last_signed(&OneFile::at(path)?) } else { Ok(None) }
+    /// Adds the slots that another guard file lists, so that this one refuses them once that one is lost.
+    ///
+    /// The other's floor and spans are left out. After damage they take whole heights, which would halt a chain with rounds.
+    pub fn take_in(&self, other: &GuardHistory) -> Result<(), GuardError> {
+        self.locked(|guard| {
+            let mut state = guard.lock();
+            let is_new = |slot: &Slot| !state.slots.contains_key(slot) && !state.has_merged(*slot);
+            let new = Vec::from_iter(other.reserved().filter(is_new));
+            let Some(&last) = new.last() else { return Ok(()) };
+            let claim = |slot| (slot, other.state.root(slot).map_or(Claim::Unknown, Claim::Signed));
+            state.slots.extend(new.into_iter().map(claim));
+            let mut spans = state.spans.clone();
+            for displaced in state.displaced_by(last, guard.doubted_slots) {
+                state.slots.remove(&displaced);
+                spans.push(displaced..displaced + 1);
+            }
+            let (floor, spans) = merge(state.floor.unwrap_or(0), spans);
+            (state.floor, state.spans) = (Some(floor), spans.clone());
+            let (file, slots) = (guard.file()?, state.slots.keys().copied().collect());
+            guard.write_roots(&*file, &state)?;
+            Ok(guard.write_reservations(&*file, &mut state, floor, &spans, &slots)?)
+        })
+    }
+
+    /// Why nothing can be reserved, if the last attempt to use the file has failed. A [probe](Self::probe) tries again.
+    pub fn fault(&self) -> Option<String> {
+        locked(&self.fault).clone()
     }
 
     /// Where it is.
@@ -63,12 +88,15 @@ impl SecondGuard {
         &self.place.path
     }
 
-    /// As [`Guard::reserve`].
-    pub fn reserve(&self, slot: Slot) -> Result<(), GuardError> {
-        self.locked(|guard| guard.reserve(slot)).map_err(|error| match error {
-            GuardError::Io(error) => {
-                io::Error::new(error.kind(), format!("{}: {error}", self.path().display())).into()
+    /// As [`Guard::reserve`]. For a stream it also refuses a slot that has a root, as [`Guard::begin_stream`] does.
+    pub fn reserve(&self, slot: Slot, is_stream: bool) -> Result<(), GuardError> {
+        let reserve = |guard: &Guard| {
+            if is_stream {
+                guard.lock().check_root(slot, None)?;
             }
+            guard.reserve(slot)
+        };
+        self.locked(reserve).map_err(|error| match error {
             GuardError::MayHaveSigned(slot) => {
                 GuardError::SignedElsewhere(slot, self.path().into())
             }
@@ -82,14 +110,17 @@ impl SecondGuard {
     }
 
     /// As [`Guard::release_early`].
-    pub fn release_early(&self) -> io::Result<()> {
+    pub fn release_early(&self) -> Result<(), GuardError> {
         let has_early = self.guard.lock().slots.values().any(|it| matches!(it, Claim::Early));
-        if has_early { self.locked(Guard::release_early) } else { Ok(()) }
+        if has_early { self.locked(|guard| Ok(guard.release_early()?)) } else { Ok(()) }
     }
 
-    /// As [`Guard::probe`]. It writes only roots, whose loss allows no signature, so it takes no lock.
-    pub fn probe(&self) -> io::Result<()> {
-        self.guard.probe()
+    /// As [`Guard::probe`]. It writes only roots, whose loss allows no signature, so it locks the file only after an error.
+    pub fn probe(&self) -> Result<(), GuardError> {
+        // A descriptor that is open already can outlast the right to open the file, which each reservation needs.
+        let is_sound = self.fault().is_none()
+            && self.place.open_to_lock().and_then(|_| self.guard.probe()).is_ok();
+        if is_sound { Ok(()) } else { self.locked(|guard| Ok(guard.probe()?)) }
     }
 
     /// As [`Guard::is_used`].
@@ -99,22 +130,26 @@ impl SecondGuard {
 
     /// Binds a slot that both guards have reserved to `root`, in both or in neither.
     pub fn record_with(&self, first: &Guard, slot: Slot, root: Root) -> Result<(), GuardError> {
-        if let Some(&Claim::Signed(other)) = self.guard.lock().slots.get(&slot)
-            && other != root
-        {
-            return Err(GuardError::AlreadySigned(slot, other));
-        }
+        self.guard.lock().check_root(slot, Some(root))?;
         first.record(slot, root).and_then(|()| self.guard.record(slot, root))
     }
 
     /// Does `work` while no other process can, on all that the file and this process know.
-    fn locked<T, E: From<io::Error>>(
+    fn locked(
         &self,
-        work: impl FnOnce(&Guard) -> Result<T, E>,
-    ) -> Result<T, E> {
-        let _lock = self.place.lock()?;
-        self.refresh()?;
-        work(&self.guard)
+        work: impl FnOnce(&Guard) -> Result<(), GuardError>,
+    ) -> Result<(), GuardError> {
+        let outcome = self.place.lock().map_err(GuardError::Io).and_then(|_lock| {
+            self.refresh()?;
+            work(&self.guard)
+        });
+        let Err(GuardError::Io(error)) = outcome else {
+            *locked(&self.fault) = None;
+            return outcome;
+        };
+        let fault = format!("{}: {error}", self.path().display());
+        *locked(&self.fault) = Some(fault.clone());
+        Err(io::Error::new(error.kind(), fault).into())
     }
 
     fn refresh(&self) -> io::Result<()> {
@@ -146,26 +181,29 @@ impl SecondGuard {
 
 /// A disk with one file, whatever name is asked for. Its folder is somebody else's.
 #[derive(Debug)]
-struct OneFile {
+pub(super) struct OneFile {
     path: PathBuf,
     folder: Directory,
     name: String,
 }
 
 impl OneFile {
-    fn at(path: &Path) -> io::Result<Self> {
+    pub fn at(path: &Path) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
         let (folder, name) = path.parent().zip(path.file_name()).ok_or(io::ErrorKind::NotFound)?;
         let (folder, name) = (Directory::new(folder)?, name.to_string_lossy().into());
         Ok(Self { path, folder, name })
     }
+
+    fn open_to_lock(&self) -> io::Result<fs::File> {
+        self.path.parent().map_or(Ok(()), fs::create_dir_all)?;
+        OpenOptions::new().append(true).create(true).open(&self.path)
+    }
 }
 
 impl Disk for OneFile {
     fn lock(&self) -> io::Result<Lock> {
-        self.path.parent().map_or(Ok(()), fs::create_dir_all)?;
-        let file = OpenOptions::new().append(true).create(true).open(&self.path)?;
-        let began = Instant::now();
+        let (file, began) = (self.open_to_lock()?, Instant::now());
         loop {
             match file.try_lock() {
                 Ok(()) => return Ok(Box::new(file)),
@@ -211,7 +249,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let first = Guard::new(Seal::public(), Options::default());
         first.open(&Directory::new(folder.path()).unwrap(), false)?;
-        first.reserve(slot).and_then(|()| second.reserve(slot))?;
+        first.reserve(slot).and_then(|()| second.reserve(slot, false))?;
         second.record_with(&first, slot, Root::from_bytes([block; 32]))
     }
 
@@ -219,11 +257,45 @@ mod tests {
     fn a_later_process_may_sign_only_the_same_block() {
         let folder = tempfile::tempdir().unwrap();
         sign(&open(folder.path()), 5, 1).unwrap();
-        open(folder.path()).reserve(6).unwrap();
+        open(folder.path()).reserve(6, false).unwrap();
         let later = open(folder.path());
         assert!(matches!(sign(&later, 5, 2), Err(GuardError::AlreadySigned(5, _))));
         assert!(matches!(sign(&later, 6, 2), Err(GuardError::SignedElsewhere(6, _))));
         assert!(sign(&later, 5, 1).is_ok() && sign(&later, 7, 1).is_ok());
+    }
+
+    #[test]
+    fn a_stream_is_refused_in_a_slot_that_has_a_root() {
+        let folder = tempfile::tempdir().unwrap();
+        sign(&open(folder.path()), 5, 1).unwrap();
+        let later = open(folder.path());
+        assert!(matches!(later.reserve(5, true), Err(GuardError::AlreadySigned(5, _))));
+        later.reserve(6, true).unwrap();
+    }
+
+    #[test]
+    fn a_file_takes_in_the_slots_of_others_and_still_fits_its_pages() {
+        let folder = tempfile::tempdir().unwrap();
+        for first in [0, 100, 200] {
+            let elsewhere = tempfile::tempdir().unwrap();
+            let other = open(elsewhere.path());
+            (first..first + 40).for_each(|slot| sign(&other, slot, 1).unwrap());
+            open(folder.path()).take_in(&other.guard.history()).unwrap();
+        }
+        let later = open(folder.path());
+        assert!([0, 39, 100, 139, 200, 239].into_iter().all(|slot| sign(&later, slot, 2).is_err()));
+        assert!(sign(&later, 239, 1).is_ok() && sign(&later, 240, 2).is_ok());
+    }
+
+    #[test]
+    fn a_file_that_cannot_be_opened_has_a_fault_until_a_probe_succeeds() {
+        let folder = tempfile::tempdir().unwrap();
+        let second = open(folder.path());
+        fs::remove_file(second.path()).unwrap();
+        fs::create_dir(second.path()).unwrap();
+        assert!(second.probe().is_err() && second.fault().is_some());
+        fs::remove_dir(second.path()).unwrap();
+        assert!(second.probe().is_ok() && second.fault().is_none());
     }
 
     #[test]

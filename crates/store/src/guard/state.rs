@@ -6,7 +6,7 @@ use std::ops::Range;
 use swell_codec::Root;
 use swell_protocol::Slot;
 
-use super::{MAX_SPANS, REMEMBERED, SPANS_FOLLOW};
+use super::{GuardError, MAX_SPANS, REMEMBERED, SPANS_FOLLOW};
 
 #[derive(Clone, Default)]
 pub(super) struct State {
@@ -48,6 +48,21 @@ impl State {
     /// The last slot whose root is on record.
     pub fn last_signed(&self) -> Option<Slot> {
         self.slots.iter().rfind(|(_, claim)| matches!(claim, Claim::Signed(_))).map(|it| *it.0)
+    }
+
+    pub fn root(&self, slot: Slot) -> Option<Root> {
+        if let Claim::Signed(root) = self.slots.get(&slot)? { Some(*root) } else { None }
+    }
+
+    /// Refuses a slot that has another root. A stream has no `root` yet, and so is refused by any.
+    pub fn check_root(&self, slot: Slot, root: Option<Root>) -> Result<(), GuardError> {
+        let other = self.root(slot).filter(|&signed| Some(signed) != root);
+        other.map_or(Ok(()), |other| Err(GuardError::AlreadySigned(slot, other)))
+    }
+
+    /// True if the floor or a span refuses the slot.
+    pub fn has_merged(&self, slot: Slot) -> bool {
+        Some(slot) < self.floor || self.spans.iter().any(|span| span.contains(&slot))
     }
 
     /// The listed slots that must make room for `slot`, which are those farthest from it. Reservations `within` so

@@ -7,20 +7,12 @@ use swell_protocol::{ChainId, GuardId, SecretKey, Slot};
 use super::Store;
 use crate::disk::Disk;
 use crate::frame::Seal;
-use crate::guard::{Guard, shared};
-use crate::options::Options;
+use crate::guard::shared;
 use crate::slots::Slots;
 
-/// The last slot that a directory's node was told, or has reserved. It takes no lock, so a node may be running.
-pub fn last_slot(disk: &dyn Disk, chain: &ChainId, key: &SecretKey) -> io::Result<Option<Slot>> {
-    let seal = Seal::new(chain, key);
-    let told = Slots::read(disk, &seal)?.told;
-    Ok(told.max(Guard::new(seal, Options::default()).peek_last_slot(disk)?))
-}
-
-/// The last slot whose root that directory has on record as signed.
-pub fn last_signed(disk: &dyn Disk, chain: &ChainId, key: &SecretKey) -> io::Result<Option<Slot>> {
-    Guard::new(Seal::new(chain, key), Options::default()).peek_last_signed(disk)
+/// The last slot that a directory's node was told. It takes no lock, so a node may be running.
+pub fn last_told(disk: &dyn Disk, chain: &ChainId, key: &SecretKey) -> io::Result<Option<Slot>> {
+    Ok(Slots::read(disk, &Seal::new(chain, key))?.told)
 }
 
 impl Store {

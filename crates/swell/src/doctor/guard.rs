@@ -1,5 +1,6 @@
 //! The checks of what allows a validator's signatures.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use rustix::fs::{Access, access};
@@ -33,6 +34,16 @@ pub fn check(
     } else {
         check_second_file(findings, config, builder, running);
     }
+    if let Some(warning) = running.and_then(|it| it.guard_warning.as_ref()) {
+        findings.error(Level::Warn, CHECK, warning);
+    }
+    for member in is_etcd.then(|| builder.stray_guard_members().ok()).flatten().unwrap_or_default()
+    {
+        let found = format!(
+            "{member} belongs to another etcd cluster than the other members, and is not used"
+        );
+        findings.warn(CHECK, found, "add it to their cluster again, or take it out of `guard`");
+    }
     if running.is_some_and(|it| it.needs_promotion) {
         let found = "this spare has no shared guard, so it will not take over after a crash";
         let fix =
@@ -55,7 +66,16 @@ fn check_second_file(
     let is_apart =
         |file: &Path| std::path::absolute(file).is_ok_and(|it| !it.starts_with(&data_dir));
     match file.filter(|file| is_apart(file)) {
+        Some(file) if volume(&file) == volume(&data_dir) => findings.warn(
+            CHECK,
+            format!(
+                "the second guard file is {}, on the data directory's file system, so one lost or restored disk takes both",
+                file.display()
+            ),
+            "mount another disk there, or set `guard_dir` to a folder on one",
+        ),
         Some(file) => findings.ok(CHECK, format!("the second guard file is {}", file.display())),
+        None if running.is_some_and(|it| it.guard_warning.is_some()) => {}
         None => findings.warn(
             CHECK,
             "there is no writable place for a second guard file outside the data directory, so a node that \
@@ -70,4 +90,10 @@ fn can_write(file: &Path) -> bool {
     let file = std::path::absolute(file).unwrap_or_default();
     let nearest = file.ancestors().find(|path| path.exists());
     nearest.is_some_and(|it| (it == file || it.is_dir()) && access(it, Access::WRITE_OK).is_ok())
+}
+
+/// The file system that has the path, or would have it.
+fn volume(path: &Path) -> Option<u64> {
+    let path = std::path::absolute(path).ok()?;
+    path.ancestors().find_map(|it| it.metadata().ok()).map(|it| it.dev())
 }

@@ -1,0 +1,55 @@
+"""A key must go on at its spare when its active host cannot sign, or stops."""
+
+import time
+
+import pytest
+
+from regressions.signing.guarded import guarded, seconds_until_certified, signing, standing_by
+from regressions.signing.twins import (
+    BY_CLOCK,
+    begin,
+    signs_soon,
+    start_spare,
+    take_over,
+    wait_standby,
+)
+from rig import Fault, block, happens, require
+
+
+@pytest.mark.bug("C189")
+@pytest.mark.parametrize("fault", [Fault.DEAD, Fault.FROZEN], ids=["dead", "frozen"])
+def test_a_spare_takes_over_from_a_node_whose_disk_has_failed(network, trigger, fault):
+    net, _ = guarded(network, 4, "--slot-ms", 250)
+    twins = [net[0], standing_by(net.add_spare(net[0]))]
+    require(seconds_until_certified(net, net[0], time.monotonic()) < 30)
+    if trigger:
+        net[0].disk.fail(fault)
+        time.sleep(2)
+    replies = {}
+
+    def one_signs():
+        replies.update({node: node.offer(net.slot() + 1, block()) for node in twins})
+        return any(replies.values())
+
+    has_signed = happens(one_signs, 30, pause=0.3)
+    net[0].disk.mend()
+    assert has_signed, replies
+
+
+@pytest.mark.bug("C185")
+def test_a_spare_takes_over_after_its_key_has_left_etcd(network, trigger):
+    """In the control, the key has never had etcd."""
+    net = begin(network(4, *BY_CLOCK), "etcd" if trigger else "peers")
+    active, spare = net[0], start_spare(net[0])
+    spare.stop()
+    active.stop()
+    for node in (active, spare):
+        node.configure(guard=None)
+        (node.home / "key.guard-id").unlink(missing_ok=True)
+    require(signs_soon(take_over(active.start()), 40), "the key does not leave its guard")
+    wait_standby(spare.start())
+    time.sleep(5)
+    active.stop()
+    has_signed = signs_soon(spare, 35)
+    print(signing(spare), spare.metric("swell_spare_needs_promotion"))
+    assert has_signed, spare.readiness()
