@@ -30,7 +30,7 @@ class Debt(NamedTuple):
             self.node == call["node"]
             and self.since <= call["t"]
             and self.is_retained(history, call["end"])
-            and history.has_kept_its_disk(self.node, self.began, call["end"])
+            and not history.disk_losses(self.node, self.began, call["end"])
         )
 
 
@@ -84,9 +84,10 @@ def debts_by_root(history):
 
 
 def confirmed_data_is_served(history):
-    """A node may say "ask again", but never that it lacks what it owes."""
-    debts = debts_by_root(history)
-    for call in history.answers("get", "chunk", "custody"):
+    """A node may say "ask again", but never that it lacks what it owes. A damaged page costs one
+    block at most."""
+    debts, excused = debts_by_root(history), defaultdict(set)
+    for call in sorted(history.answers("get", "chunk", "custody"), key=lambda it: it["end"]):
         history.tally["asked of a debtor"] += any(
             debt.binds(history, call) for debt in debts.get(call["root"], [])
         )
@@ -100,6 +101,10 @@ def confirmed_data_is_served(history):
                 "custody": not listed or not debt.chunks <= listed,
             }[call["route"]]
             if is_denied and debt.binds(history, call):
+                if history.is_excused_by_damage(
+                    excused, debt.node, debt.root, debt.began, call["end"]
+                ):
+                    continue
                 yield (
                     call,
                     f"the node confirmed this block at {debt.since:.3f}, in slot {debt.slot}",

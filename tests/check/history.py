@@ -124,6 +124,25 @@ class History:
             it["node"] == node and start <= it["t"] <= end for it in self.of("disk_lost")
         )
 
+    def disk_losses(self, node, start, end):
+        """The losses that may have cost a node anything. Damaged pages are none."""
+        lost = (it for it in self.of("disk_lost") if it["node"] == node and not it.get("pages"))
+        return [it for it in lost if start <= it["t"] <= end]
+
+    def damaged_pages(self, node, start, end):
+        """Each may have cost the node a part of one block."""
+        lost = (it for it in self.of("disk_lost") if it["node"] == node)
+        return sum(it.get("pages") or 0 for it in lost if start <= it["t"] <= end)
+
+    def is_excused_by_damage(self, excused, node, root, start, end):
+        """Whether a page that was damaged in this time is left to explain the loss of a block.
+        `excused` has the roots that each node's pages have explained so far."""
+        has_page = len(excused[node] | {root}) <= self.damaged_pages(node, -math.inf, end)
+        if has_page and self.damaged_pages(node, start, end):
+            excused[node].add(root)
+            return True
+        return False
+
     def was_running(self, call):
         """Whether the call's process was neither ended nor paused while the call lasted."""
         process, paused_at = process_of(call), math.inf

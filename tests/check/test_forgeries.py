@@ -164,6 +164,20 @@ def a_wipe_costs_a_supply(f):
     f.refuse(f.last("get", root=f.supplied), "missing")
 
 
+@caught_by(None)
+def a_damaged_page_costs_a_supply(f):
+    f.note("disk_lost", 1, pages=1)
+    f.refuse(f.last("get", root=f.supplied), "missing")
+
+
+@caught_by("confirmed_data_is_served")
+def a_damaged_page_costs_two_blocks(f):
+    f.note("disk_lost", 1, pages=1)
+    f.restart(1)
+    f.refuse(f.last("get", root=f.supplied), "missing", run=2)
+    f.refuse(f.last("chunk"), "missing", node=1, run=2)
+
+
 @caught_by("a_verdict_never_goes_back")
 def a_fetched_block_goes_missing(f):
     f.refuse(f.add(f.last("get", root=f.supplied), node=2), "missing")
@@ -372,6 +386,34 @@ def a_block_whose_signers_are_wiped_reaches_only_one_node(f):
 @caught_by(None)
 def a_certified_block_is_lost_with_all_disks(f):
     _audit_in_vain(f, range(4))
+
+
+@caught_by("confirmed_blocks_outlast_the_faults")
+def a_rolling_wipe_loses_a_certified_block(f):
+    for node in range(4):
+        f.note("disk_lost", node)
+        f.restart(node)
+        f.add(f.last("ready", status=200), node=node, run=2)
+    _audit_in_vain(f, [])
+
+
+def _audit_drained_supply(f, also_wiped):
+    f.last("supply")["query"]["slot"] = "1"
+    said = {"safe_to_wipe": True}
+    f.add(f.last("ready", status=200), node=1, path="/v1/drain", said=said)
+    for node in (1, *also_wiped):
+        f.note("disk_lost", node)
+    f.note("audit", 0, route_asked="get", root=f.supplied, slot=1, proposer=None)
+
+
+@caught_by("confirmed_blocks_outlast_the_faults")
+def a_drained_disk_takes_a_supply_with_it(f):
+    _audit_drained_supply(f, [2])
+
+
+@caught_by(None)
+def a_drained_supply_is_lost_with_half_of_the_disks(f):
+    _audit_drained_supply(f, [2, 3])
 
 
 def _fed(f):

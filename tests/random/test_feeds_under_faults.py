@@ -92,10 +92,11 @@ class Operator(Nemesis):
 
     def damage(self, node, seconds, draw):
         with self._down(node, seconds / 4):
-            files = [it for it in node.disk.damage().iterdir() if it.is_file()]
+            files = [it for it in node.disk.path.iterdir() if it.is_file()]
             files = [it for it in sorted(files) if it.stat().st_size]
             weights = [{".custody": 20, ".feed": 3}.get(it.suffix, 1) for it in files]
             for path in draw.choices(files, weights, k=draw.choice((1, 4))) if files else []:
+                node.disk.damage(pages=1)
                 length = path.stat().st_size
                 at = draw.randrange(length) // PAGE * PAGE
                 with open(path, "r+b") as file:

@@ -46,9 +46,10 @@ class Disk:
 
     # Losing data. These work under a running node too.
 
-    def damage(self, how="damaged"):
-        """Tells the checker that the case changes the files itself. Returns the directory."""
-        self.node.note("disk_lost", how=how)
+    def damage(self, how="damaged", pages=None):
+        """Tells the checker that the case changes the files itself: so many `pages` of them, or
+        else any part. Returns the directory."""
+        self.node.note("disk_lost", how=how, pages=pages)
         return self.path
 
     def wipe(self):
