@@ -70,6 +70,12 @@ pub fn may_confirm(cx: &Cx) -> bool {
     !cx.is_follower() && !cx.is_draining
 }
 
+/// True if this node is in a slot's validator set. An emptied disk fetches the listed blocks of such slots only, so
+/// it needs a keeper's record of any other block that it has confirmed.
+pub fn has_share(cx: &Cx, slot: Slot) -> bool {
+    cx.authority().takes_part(cx, cx.members.epoch_of(slot))
+}
+
 /// True if a past slot may have had a validator set that this node was in, and was not given again after a wipe.
 /// It then cannot know its lane, and keeps the whole block. That is needless if the set that it knows is no older than
 /// the listers' set, which begins at `set_from`, and has all the listers, and over two thirds of today's stake.

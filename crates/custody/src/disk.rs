@@ -27,7 +27,7 @@ pub enum DiskJob {
     DeletedBefore(Slot),
     /// Note the slot in which this disk began empty, or that it has recovered. This needs no sync.
     Emptied(Option<Slot>),
-    /// Note which former validators the next process must admit. This needs no sync.
+    /// Note which former validators the next process must admit, and sync that.
     Admitting(Admitting),
     /// Keep these records of other validators' pins, each with its owner.
     Pins {
@@ -49,7 +49,7 @@ pub struct Promise {
     /// True if a published block is kept for that time, however fast the slots go.
     pub is_timed: bool,
     /// True if the claim was first saved in a format that stored no retention. Any retention may have been promised,
-    /// so the block is kept and served for the longest. Lists, repair and drains go by the other fields.
+    /// so the block is owed for the longest. Only answers about its slot go by the other fields.
     pub may_be_longer: bool,
 }
 

@@ -22,6 +22,7 @@
 //! missing: it shows in [`Store::health`], and [`Store::retry`] reads it again.
 
 mod addresses;
+mod admitting;
 mod ages;
 mod batch;
 mod custody;

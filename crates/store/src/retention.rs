@@ -1,7 +1,7 @@
 //! The retention of the claims of formats 3 and 4, which stored none.
 //!
-//! Nothing on the disk shows what they were promised, so they are [kept](Promise::may_be_longer) as long as any
-//! retention can be. They are *owed* for the retention of the process that migrates them, since that process signs
+//! Nothing on the disk shows what they were promised, so they are [owed](Promise::may_be_longer) for as many slots as any
+//! retention has. They also get the retention of the process that migrates them, with its time, since that process signs
 //! receipts for them. A mark keeps that retention for later processes, whose settings may differ. Its name is all
 //! of it, so it cannot be torn or unread.
 

@@ -55,7 +55,7 @@ def test_a_compaction_keeps_the_good_copy_of_a_repaired_chunk(network, trigger):
     node, data = net[0], block(2_000_000)
     root = node.supply(data)
     node.supply(block(1000))
-    flip_bit(node.disk.damage() / min(node.disk.segments()), 1_000_000)
+    flip_bit(node.disk.damage(pages=1) / min(node.disk.segments()), 1_000_000)
     time.sleep(4)
     repaired_at = time.monotonic()
     node.supply(data)

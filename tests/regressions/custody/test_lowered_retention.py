@@ -139,3 +139,48 @@ def test_disks_that_are_replaced_within_the_lower_retention_lose_no_block(
         require(node.wait_ready().custody(root), f"{node} lacks the block already")
     walk(net, range(150, 301))
     assert net[0].custody(root) if replaced == 1 else gets(net[0], root)
+
+
+@pytest.mark.bug("K27")
+@pytest.mark.seconds(50)
+def test_u7_a_leaver_stays_admitted_if_new_disks_lose_power(network, trigger):
+    """The retention is lowered and all disks are replaced while the leaver is down. The file
+    `slots` is never synced, so a power cut can leave it empty. In the control it is kept."""
+    net = network(5, *told(1000, slot_ms=50)).up()
+    walk(net, range(1, 8))
+    root = net[4].supply(block(50_000))
+    net.change_roster("--remove", net[4].key, "--at-slot", 20)
+    walk(net, range(8, 200))
+    net[4].stop()
+    restart(net, retained=100)
+    walk(net, range(200, 230))
+    for node in net[:4]:
+        replace_disk(node)
+        walk(net, range(230 + 20 * node.number, 250 + 20 * node.number))
+        node.wait_ready()
+    for node in net[:4]:
+        node.kill()
+    for node in net[:4]:
+        if trigger:
+            (node.disk.damage("power cut") / "slots").write_bytes(b"")
+        node.start()
+    net[4].start()
+    walk(net, range(310, 380))
+    require(net[4].custody(root), "the leaver has lost the block")
+    assert gets(net[0], root)
+
+
+@pytest.mark.bug("C170")
+@pytest.mark.seconds(40)
+def test_a_supply_succeeds_after_the_retention_is_lowered(network, trigger):
+    """The chain supplies one block in each slot, where four are allowed. It has supplied none in
+    the last two retentions. In the control the retention stays 1,000."""
+    net = network(2, *told(1000, slot_ms=30), "--max-block-bytes", 2000).up()
+    for slot in range(1, 901):
+        net.advance(slot)
+        net[1].supply(block(2000))
+    restart(net, retained=100 if trigger else 1000)
+    net.advance(901)
+    net.wait_ready()
+    walk(net, range(902, 1110))
+    assert net[1].offer_supply(block(2000))

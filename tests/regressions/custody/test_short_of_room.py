@@ -162,7 +162,7 @@ def test_one_bad_sector_does_not_cost_a_block_that_has_spare_chunks(network, tri
     walk(net, [2], pause=9)
     if trigger:
         segments = node.disk.segments()
-        drive.spoil(node.disk.damage() / max(segments, key=segments.get), 1_000_000)
+        drive.spoil(node.disk.damage(pages=1) / max(segments, key=segments.get), 1_000_000)
     for peer in (net[0], *net[2:]):
         peer.kill()
     if not happens(lambda: node.get(root, 4000) == data, 60, pause=1):

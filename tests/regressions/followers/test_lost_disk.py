@@ -4,6 +4,7 @@ import time
 
 import pytest
 
+from regressions.steps import restart
 from rig import block, happens, require, until
 
 
@@ -53,3 +54,56 @@ def test_it_waits_for_its_supplies_too_if_an_upstream_has_them(network, trigger)
     roots = [follower.supply(data) for data in blocks]
     require([net[0].supply(data) for data in blocks] == roots)
     assert_refills_before_it_is_ready(follower, roots, trigger)
+
+
+@pytest.mark.bug("K26")
+@pytest.mark.seconds(20)
+def test_u41_a_wiped_follower_is_not_ready_without_its_supply(network, trigger):
+    """Its upstream has the same bytes. In the control the disk is kept."""
+    net = network(4, "--slot-ms", 1000)
+    follower = net.add_follower(net[:2])
+    net.up(nodes=net.nodes)
+    data = block(100_000)
+    root = follower.supply(data)
+    net[0].supply(data)
+    restart(net, [follower], wiped=[follower] if trigger else [])
+    follower.wait_ready()
+    assert happens(lambda: follower.custody(root), 15)
+
+
+@pytest.mark.bug("K26")
+@pytest.mark.seconds(30)
+@pytest.mark.parametrize("tier", [1, 2])
+def test_a_follower_has_its_supplies_when_ready_after_a_roll_of_wipes(network, trigger, tier):
+    """The holder is no upstream. The upstream's disk goes first, and then the follower's."""
+    net = network(4, "--told-slots", "--schedule", 0)
+    upstream = net[0] if tier == 1 else net.add_follower(net[:2])
+    follower = net.add_follower([upstream])
+    net.start(nodes=net.nodes).advance(1)
+    net.wait_ready(net.nodes)
+    blocks = [block(10_000) for _ in range(40)]
+    roots = [follower.supply(data) for data in blocks]
+    for data in blocks:
+        net[3].supply(data)
+    for node in (upstream, follower):
+        node.kill()
+        if trigger:
+            node.disk.wipe()
+        node.start().advance(1)
+        net.wait_ready(net.nodes)
+        time.sleep(2 if node is upstream else 0)
+    assert all(follower.custody(root) for root in roots)
+
+
+@pytest.mark.bug("K26")
+def test_a_follower_takes_supplies_beside_an_upstream_of_the_last_release(network, release):
+    """That upstream keeps no record, and is not waited for."""
+    net = network(4, "--slot-ms", 1000)
+    follower = net.add_follower(net[:2])
+    net.start(build=release, nodes=net[:1])
+    net.start(nodes=[*net[1:], follower]).wait_ready(net.nodes)
+    data = block(100_000)
+    root = follower.supply(data)
+    net[0].supply(data)
+    restart(net, [follower], wiped=[follower])
+    assert follower.wait_ready().custody(root)

@@ -5,7 +5,8 @@ import time
 
 import pytest
 
-from rig import block, happens, require
+from regressions.steps import drains, replace_disk, told
+from rig import block, happens, require, until
 
 
 def publish_in(net, slots):
@@ -128,3 +129,46 @@ def test_an_earlier_release_refuses_a_migrated_directory(network, earlier, swell
     assert files == {path: path.read_bytes() for path in node.disk.path.iterdir()}
     node.start(build=swell).advance(3)
     assert all(node.get(root) == data for root, data in blocks.items())
+
+
+@pytest.mark.bug("L80")
+@pytest.mark.seconds(30)
+@pytest.mark.parametrize("old", [3, 4])
+def test_u1_drained_disks_keep_blocks_from_before_an_upgrade(
+    format_3, format_4, network, swell, trigger, old
+):
+    """The upgrade lowers the retention from 1,000 to 100. In the control it stays."""
+    net = network(4, *told(1000, slot_ms=50), "--schedule", 0, bls=False)
+    for node in net:
+        node.configure(read_token_file=None)
+    net.start(build=format_3 if old == 3 else format_4).advance(1)
+    data = block(50_000)
+    root = net.wait_ready()[0].publish(1, data)
+    until(lambda: all(node.custody(root) for node in net), 10, "a node lacks the block")
+    for node in net:
+        node.stop()
+    net.roster.set(retained_slots=100 if trigger else 1000)
+    net.start(build=swell).advance(2)
+    net.wait_ready()
+    walk(net, range(3, 160))
+    for node in net:
+        require(node.custody(root), "the block has gone already")
+        require(drains(node, 30), f"{node} cannot be drained")
+        replace_disk(node)
+        net.advance(160)
+        node.wait_ready()
+    assert net[0].get(root, 13_000) == data
+
+
+@pytest.mark.bug("L80")
+@pytest.mark.seconds(30)
+def test_an_old_supply_on_an_idle_chain_is_handed_over(network, earlier, swell, trigger):
+    """No peer has a block from before the upgrade. In the control the retention stays."""
+    net, data = on_earlier_release(network, earlier, 1000), block()
+    root = net[3].supply(data)
+    upgrade(net, swell, 2, 100 if trigger else 1000)
+    walk(net, range(3, 160))
+    assert drains(net[3], 20)
+    replace_disk(net[3])
+    walk(net, range(160, 300))
+    assert [node.get(root, 13_000) for node in net] == [data] * 4

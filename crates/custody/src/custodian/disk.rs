@@ -38,9 +38,9 @@ impl Custodian {
             DiskNews::Loaded(root, result) => self.on_loaded(cx, root, result),
             DiskNews::Lost(root, chunks, claims) => self.on_lost(cx, root, &chunks, &claims),
             DiskNews::Unreadable(root, chunks) => holdings.ledger.on_unreadable(root, chunks),
-            DiskNews::Unread(is_unread) => holdings.unread.on_news(cx.now, is_unread),
+            DiskNews::Unread(is_unread) => holdings.unread.on_news(is_unread),
             DiskNews::Promised(root, claims) => {
-                pins.on_promised(holdings, root, &claims);
+                pins.on_promised(cx, holdings, root, &claims);
                 holdings.ledger.on_promised(cx.now, root, claims);
                 holdings.review(cx, root);
             }
@@ -71,6 +71,9 @@ impl Custodian {
     fn on_saved(&mut self, cx: &mut Cx, id: u64, is_synced: bool) {
         let Some(saved) = self.holdings.end_save(cx, id, is_synced) else { return };
         let root = saved.write.root;
+        if is_synced {
+            self.pins.pin_without_share(cx, &mut self.holdings, root, &saved.write.claims);
+        }
         // A pin's record leaves as soon as the pin is synced.
         if is_synced && self.pins.on_saved(cx, &self.holdings, root, &saved.write.claims) {
             self.follow_sets(cx);

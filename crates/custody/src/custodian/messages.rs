@@ -70,6 +70,16 @@ impl Custodian {
             Repair::PinsKept { session, upto } => {
                 pins.outbox.on_acknowledged(cx, holdings, peer, session, upto)
             }
+            Repair::KeepPins { name } => {
+                pins.log.followers.on_name(cx, &pins.log.records, peer, name)
+            }
+            Repair::KeepingPins { .. } if !cx.is_follower() || links::is_follower(peer) => {}
+            Repair::KeepingPins { has_records } => {
+                pins.on_keeping(cx, holdings, peer);
+                if has_records {
+                    repairer.on_has_records(cx, holdings, peer);
+                }
+            }
             Repair::AskMember => Admission::on_ask_member(cx, peer),
             Repair::Member { slot } => pins.admission.on_member(cx, peer, slot),
             Repair::Prolonged { slots } => {
@@ -107,7 +117,7 @@ impl Custodian {
                 question.pages(holdings.list_for(peer), |places| holdings.items(cx, places))
             }
             Topic::Pins => {
-                let (owner, empty) = (validator_key(cx, peer), Digests::default());
+                let (owner, empty) = (pins.log.followers.owner(cx, peer), Digests::default());
                 question.pages(
                     owner.and_then(|owner| records.list(owner)).unwrap_or(&empty),
                     |places| {
@@ -154,7 +164,7 @@ impl Custodian {
         let Self { holdings, headers, pins, repairer, takeovers, .. } = self;
         let mut room = takeovers.begin_offer(cx, &holdings.jobs, peer, nonce);
         for &block in blocks {
-            if takeovers.take(cx, holdings, &mut pins.dating, (peer, key), block, &mut room) {
+            if takeovers.take(cx, holdings, pins, (peer, key), block, &mut room) {
                 let root = block.0.root();
                 // This node may have passed the header over, as that of a set which it was not in.
                 if let Some(header) = headers.candidates.latest(root) {

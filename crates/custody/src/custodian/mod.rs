@@ -67,6 +67,7 @@ impl Custodian {
             Report::LinkUp(peer) => self.on_link_up(cx, *peer),
             Report::LinkDown(peer) => {
                 holdings.on_link_down(*peer);
+                self.pins.on_link_down(cx, *peer);
                 self.repairer.on_link_down(*peer);
                 self.takeovers.on_link_down(*peer);
                 self.handover.on_confirmer_gone(cx, *peer);
@@ -106,8 +107,7 @@ impl Custodian {
         self.pins.admission.tell_prolonged(cx, peer);
         if !links::is_follower(peer) {
             self.follow_sets(cx);
-            self.pins.outbox.doubt(cx.now, peer);
-            self.pins.outbox.send_records(cx, &self.holdings, peer);
+            self.pins.on_link_up(cx, &self.holdings, peer);
             self.repairer.on_link_up(cx, &mut self.holdings, &self.headers, peer);
         }
     }

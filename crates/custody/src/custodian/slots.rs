@@ -7,7 +7,6 @@ use super::Custodian;
 use crate::DiskJob;
 use crate::chain::is_slot_guessed;
 use crate::cx::Cx;
-use crate::holdings::Holdings;
 
 impl Custodian {
     /// The slot, a proposer or a set has changed.
@@ -58,7 +57,7 @@ impl Custodian {
         self.keep_sets(cx);
     }
 
-    /// Ends what a false slot or an unread file would keep for ever.
+    /// Ends what a false slot would keep for ever.
     fn sweep(&mut self, cx: &mut Cx) {
         let Self { holdings, pins, .. } = self;
         match holdings.ledger.retention.first_false_slot() {
@@ -69,13 +68,11 @@ impl Custodian {
             }
             None => pins.dating.new_blocks.forget_false_slot(cx, holdings, &mut pins.log.records),
         }
-        let Holdings { unread, reached, ledger, .. } = &mut self.holdings;
-        unread.outlive(cx, *reached, &ledger.retention);
     }
 
     fn delete_ended(&mut self, cx: &mut Cx, first_false: Option<Slot>) {
-        let lost = &mut self.pins.lost;
-        lost.review(cx, &self.holdings, || self.repairer.has_heard_keepers());
+        self.pins.review_lost(cx, &self.holdings, || self.repairer.has_heard_keepers());
+        let lost = &self.pins.lost;
         for deleted in self.holdings.delete_ended(cx.now, first_false, |root| lost.may_be_on(root))
         {
             let root = deleted.commitment.root();

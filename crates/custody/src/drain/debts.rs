@@ -9,9 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use swell_codec::Root;
-use swell_types::{IndexSet, PeerId, Slot, Term, Time};
+use swell_types::{Claim, IndexSet, PeerId, Slot, Term, Time};
 
-use crate::ledger::{Lease, Ledger, Retention, in_turn, plain};
+use crate::ledger::{Lease, Ledger, PINS, Retention, in_turn, plain};
 
 /// After a pass through the open roots, a peer gets the next offer this much later.
 const OFFER_AGAIN: Duration = Duration::from_millis(500);
@@ -123,10 +123,11 @@ impl Debts {
             let (entry, is_added) = (ledger.get(root), added.contains(&root));
             let was_undated = std::mem::take(&mut debt.is_undated);
             debt.is_waived &= entry.is_some_and(|entry| !entry.may_be_whole());
-            for lease in entry.iter().flat_map(|entry| entry.latest()) {
-                if is_added || lease.claim.signed().is_none() {
-                    debt.cover(now, lease);
-                }
+            if let Some(entry) = entry {
+                // An earlier header of the root may have a longer retention than the latest ones.
+                let all = entry.claims().map(Claim::key).take_while(|_| is_added);
+                let leases = all.chain(PINS).filter_map(|key| entry.lease(key));
+                leases.for_each(|lease| debt.cover(now, lease));
             }
             if debt.is_undated && !was_undated {
                 debt.confirmers = IndexSet::EMPTY;

@@ -234,7 +234,9 @@ impl Handover {
             let is_on_disk = |entry: &Entry| !entry.readable().is_empty() || entry.has_unreadable();
             let is_held = ledger.get(root).is_some_and(is_on_disk) || holdings.is_buffered(root);
             // A follower confirms only supplies. Nobody takes those over, so they must expire.
-            let is_pinned = ledger.get(root).is_some_and(|it| it.lease(ClaimKey::Pinned).is_some());
+            let is_supply =
+                |it: &Entry| it.lease(ClaimKey::Pinned).or(it.lease(ClaimKey::Adopted)).is_some();
+            let is_pinned = ledger.get(root).is_some_and(is_supply);
             (cx.is_follower() && !is_pinned) || (!is_held && holdings.jobs.is_unawaited(root))
         };
         self.debts

@@ -3,25 +3,28 @@
 //! The drainer gives up its copy on this node's word. So this node signs only for a block that it has just read
 //! back from its disk, for the term that it will really keep, and only if validators will admit it for that term.
 //! An emptied node hears of a block only by its header, so this node first looks for that in the drainer's list.
+//! It fetches only the blocks of its own sets, so it adopts every other block, which has its keepers record that.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use swell_codec::{Commitment, Pieces, Root};
 use swell_types::wire::List;
-use swell_types::wire::repair::{ROOTS_PER_MESSAGE, Repair, confirmation};
+use swell_types::wire::repair::{ROOTS_PER_MESSAGE, Repair, Slots, confirmation};
 use swell_types::{Claim, ClaimKey, IndexSet, PeerId, PublicKey, Term, Time};
 
 use super::challenges::Challenges;
 use super::debts::{NO_TERM, Nonce};
 use super::relayed::Routes;
-use crate::chain::{is_admitted_for, last_slot_kept, may_confirm, may_lack_set, validator_key};
+use crate::chain::{
+    has_share, is_admitted_for, last_slot_kept, may_confirm, may_lack_set, validator_key,
+};
 use crate::cx::Cx;
 use crate::holdings::{AfterLook, Holdings, OnTrust, Reader, least_weight, weight};
 use crate::jobs::Jobs;
 use crate::ledger::{Entry, Lease, Left, Retention, plain};
 use crate::passes::Passes;
-use crate::pins::{Dating, LAST_SLOT};
+use crate::pins::{Dating, LAST_SLOT, Pins};
 
 /// So many offers of one peer may wait for their reads, times the chain's scale. It repeats the others.
 const WAITING_OFFERS: usize = 16;
@@ -136,7 +139,7 @@ impl Takeovers {
         let is_fresh = matches!(lease.claim, Claim::Adopted { from, .. } if Some(from) == key)
             && self.drainers.get(&peer).is_some_and(|it| it.first_offer_at <= lease.since);
         // A claim is kept for a margin beyond its promise, which covers the moments between two nodes' saves.
-        let left = Duration::from_millis(term.left_ms).min(retention.promised());
+        let left = Left::of(term).time.min(retention.promised());
         let margin = retention.kept().saturating_sub(retention.promised());
         let covers_slot = match (lease.claim.slot(), term.slot) {
             (Some(own), Some(slot)) => {
@@ -162,24 +165,32 @@ impl Takeovers {
         &mut self,
         cx: &mut Cx,
         holdings: &mut Holdings,
-        dating: &mut Dating,
+        pins: &mut Pins,
         (peer, key): (PeerId, PublicKey),
         (commitment, term): (Commitment, Term),
         room: &mut usize,
     ) -> bool {
         let (root, entry) = (commitment.root(), holdings.ledger.get(commitment.root()));
-        let is_covered =
-            entry.is_some_and(|it| it.latest().any(|it| self.covers(cx, holdings, peer, it, term)));
+        let covering = entry.iter().flat_map(|it| it.latest());
+        let covering = covering.filter(|it| self.covers(cx, holdings, peer, it, term));
+        let outlasts = covering.map(|it| outlasts_wipe(cx, it)).max();
         let fits = entry.is_some()
             || (*room > 0 && commitment.layout().block_bytes() <= cx.config.max_block_bytes);
-        let accepted =
-            acceptable_term(cx, &holdings.ledger.retention, entry, term).filter(|_| fits);
+        let (retention, prolonged) = (&holdings.ledger.retention, pins.admission.vouched());
+        let accepted = acceptable_term(cx, retention, prolonged, entry, term).filter(|_| fits);
         *room -= usize::from(accepted.is_some() && entry.is_none());
         let is_kept = may_take_over(cx, term)
-            && (is_covered
-                || accepted.is_some_and(|term| {
-                    self.adopt_offered(cx, holdings, dating, key, commitment, term)
-                }));
+            && match outlasts {
+                Some(true) => true,
+                // A header keeps the block as long already, so this claim rests on nobody's word.
+                Some(false) => {
+                    holdings.adopt(cx, commitment, cx.members.key(), accepted.unwrap_or(term));
+                    true
+                }
+                None => accepted.is_some_and(|term| {
+                    self.adopt_offered(cx, holdings, &mut pins.dating, key, commitment, term)
+                }),
+            };
         if is_kept {
             self.fetch_offered(cx, holdings, peer, root);
         }
@@ -395,6 +406,7 @@ impl Takeovers {
                 && (has_part || holdings.servable(root).len() >= entry.k())
                 && synced().any(|it| {
                     (has_part || it.can_rebuild())
+                        && outlasts_wipe(cx, it.lease)
                         && self.covers(cx, holdings, peer, it.lease, term)
                 })
         })
@@ -459,11 +471,18 @@ impl Takeovers {
     }
 }
 
-/// The term for which this node would adopt an offered block. A prolonged one must fit the present retention, or
-/// outlast a prolonged claim of this node's own by no more than that. Otherwise a liar could fill the disk.
+/// True if an emptied disk would get a claim's block back: by its keepers' record, or as its share of a listed block.
+fn outlasts_wipe(cx: &Cx, lease: &Lease) -> bool {
+    lease.claim.signed().is_none_or(|header| has_share(cx, header.slot))
+}
+
+/// The term for which this node would adopt an offered block. A prolonged one must fit the present retention. Or it
+/// may end up to that much after the `prolonged` slots, or after a prolonged claim of this node's own. Otherwise a liar
+/// could keep its blocks on this disk for longer than any were promised.
 fn acceptable_term(
     cx: &Cx,
     retention: &Retention,
+    prolonged: Slots,
     entry: Option<&Entry>,
     term: Term,
 ) -> Option<Term> {
@@ -475,6 +494,9 @@ fn acceptable_term(
     let fitted = retention.stated(Some(slot), 0, time);
     if !is_ahead(cx, fitted) && time <= retention.kept() {
         return Some(if time <= retention.promised() { plain(fitted) } else { fitted });
+    }
+    if !prolonged.is_empty() && slot <= prolonged.end && !is_ahead(cx, term) {
+        return Some(retention.bound(term));
     }
     let is_near = |lease: &Lease| {
         lease.is_prolonged

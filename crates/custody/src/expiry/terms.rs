@@ -58,7 +58,7 @@ impl Terms<'_> {
     pub fn is_slot_expired(&self, cx: &Env, slot: Slot) -> bool {
         let claims = self.holdings.ledger.in_slots(slot..slot.saturating_add(1)).map(|(_, it)| it);
         let owed = claims.filter(|it| {
-            it.claim.signed().is_some() && it.is_owed(cx.now, &self.holdings.ledger.retention)
+            it.claim.signed().is_some() && it.is_promised(cx.now, &self.holdings.ledger.retention)
         });
         let is_prolonged = owed.map(|it| it.is_prolonged).max();
         let is_owed = is_prolonged.is_some();

@@ -1,16 +1,10 @@
 //! How far this disk has followed the chain, and whether it may hold more than could be read.
 
-use std::time::Duration;
-
-use swell_types::{Claim, Slot, Time};
+use swell_types::{Claim, Slot};
 
 use crate::DiskJob;
 use crate::cx::Cx;
-use crate::ledger::Retention;
 use crate::view::MAX_LEAD_RETENTIONS;
-
-/// An unread file may hide custody for two retentions, and for this long at least.
-const UNREAD_MATTERS: Duration = Duration::from_secs(1200);
 
 /// The highest slot that this disk has ever reached.
 #[derive(Clone, Copy, Debug, Default)]
@@ -35,7 +29,7 @@ impl Reached {
 
     /// False while a later slot may be in a file that could not be read.
     pub fn is_known(&self, unread: Unread) -> bool {
-        self.is_read || matches!(unread, Unread::No)
+        self.is_read || unread == Unread::No
     }
 
     fn set(&mut self, cx: &mut Cx, slot: Slot) {
@@ -58,7 +52,7 @@ impl Reached {
     /// The disk has read its record.
     pub fn on_read(&mut self, cx: &mut Cx, slot: Slot, unread: Unread) {
         (self.slot, self.is_read) = (self.slot.max(slot), true);
-        if !matches!(unread, Unread::No) {
+        if unread == Unread::Yes {
             // A lower slot may be on its way to the disk.
             self.set(cx, self.slot);
         }
@@ -80,33 +74,17 @@ impl Reached {
 }
 
 /// Whether the disk may have entries that could not be read.
-#[derive(Clone, Copy, Debug)]
+///
+/// Each claim's term is in the file that holds the claim, so no wait shows that an unread file has expired. Only the
+/// disk ends this state: it reads the file, or finds that the operator has deleted it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Unread {
     No,
-    /// The slot is the first that was no guess.
-    Since(Time, Option<Slot>),
-    /// Whatever the unread files have has expired.
-    Outlived,
+    Yes,
 }
 
 impl Unread {
-    pub fn on_news(&mut self, now: Time, is_unread: bool) {
-        *self = match *self {
-            _ if !is_unread => Self::No,
-            Self::No => Self::Since(now, None),
-            unchanged => unchanged,
-        };
-    }
-
-    /// Stops minding the unread files once all that they can hold has expired.
-    pub fn outlive(&mut self, cx: &Cx, reached: Reached, retention: &Retention) {
-        let Self::Since(since, first) = self else { return };
-        let (calendar, slot) = (cx.members.calendar(), cx.members.slot());
-        let first = *first.get_or_insert(slot.max(reached.slot));
-        if cx.now - *since >= UNREAD_MATTERS.max(2 * retention.kept())
-            && (cx.config.slots_follow_clock || slot >= calendar.after(first, 2 * calendar.kept()))
-        {
-            *self = Self::Outlived;
-        }
+    pub fn on_news(&mut self, is_unread: bool) {
+        *self = if is_unread { Self::Yes } else { Self::No };
     }
 }

@@ -143,7 +143,7 @@ impl Holdings {
 
     /// True if the disk may have custody that could not be read.
     pub fn is_unread(&self) -> bool {
-        matches!(self.unread, Unread::Since(..))
+        self.unread == Unread::Yes
     }
 
     /// A root's acknowledged chunks. `None` means "ask again". With `is_unconfirmed`, the node has had the root only

@@ -37,8 +37,10 @@ pub struct Lease {
     pub floor: Slot,
     /// By so many slots the retention under which it was saved exceeds the present one.
     pub(super) extra_slots: u64,
+    /// So many of those are only assumed, since the claim's retention is [unknown](crate::Promise::may_be_longer).
+    pub(super) assumed_slots: u64,
     /// For so many more slots the claim is kept and served, but not listed to peers or repaired. That is a follower's
-    /// own retention, or what an [unknown one](crate::Promise::may_be_longer) may have promised.
+    /// own retention.
     pub(super) possible_extra_slots: u64,
     /// True if the present retention promises a running time, or one did under which the claim was saved.
     pub(super) is_timed: bool,
@@ -73,6 +75,7 @@ impl Lease {
         Self {
             floor: claim.least_slot(),
             extra_slots: retention.extra_slots(left),
+            assumed_slots: 0,
             possible_extra_slots: claim.header().map_or(0, |_| retention.own_extra_slots),
             is_timed: left.is_timed || !retention.promised().is_zero(),
             is_prolonged,
@@ -93,6 +96,7 @@ impl Lease {
         self.floor = self.floor.max(replaced.floor);
         self.claim.raise_to(self.floor);
         self.extra_slots = self.extra_slots.max(replaced.extra_slots);
+        self.assumed_slots = self.assumed_slots.max(replaced.assumed_slots);
         self.possible_extra_slots = self.possible_extra_slots.max(replaced.possible_extra_slots);
         self.is_timed |= replaced.is_timed;
         self.is_announced |= replaced.is_announced;
@@ -154,7 +158,7 @@ impl Lease {
         self.claim.slot().map(|slot| slot.saturating_add(extra_slots))
     }
 
-    /// True while an unknown retention, or a follower's own, still keeps the claim.
+    /// True while a follower's own retention still keeps the claim.
     pub fn may_be_owed(&self, retention: &Retention) -> bool {
         self.possible_extra_slots > 0
             && !self.is_far
@@ -177,6 +181,12 @@ impl Lease {
 
     pub fn is_owed(&self, now: Time, retention: &Retention) -> bool {
         !self.is_far && retention.is_owed(now, self.owed_slot(), self.owed_until)
+    }
+
+    /// True if the claim is owed by a retention that is known, and not only by one that is assumed.
+    pub fn is_promised(&self, now: Time, retention: &Retention) -> bool {
+        let slot = self.owed_slot().map(|slot| slot.saturating_sub(self.assumed_slots));
+        !self.is_far && retention.is_owed(now, slot, self.owed_until)
     }
 }
 

@@ -136,10 +136,6 @@ impl Ledger {
         for (key, promise, age) in claims.into_iter().filter(|it| own.longer(it.1) != own) {
             let Some(entry) = self.get(root) else { return };
             let Some(mut lease) = entry.lease(key).cloned() else { continue };
-            if promise.may_be_longer {
-                let heights = Config::RETENTIONS.end().saturating_sub(calendar.retained());
-                lease.possible_extra_slots = calendar.span(heights);
-            }
             if own.longer(Promise { may_be_longer: false, ..promise }) != own {
                 lease.extra_slots = promise.slots.saturating_sub(own.slots);
                 lease.is_timed |= promise.is_timed;
@@ -149,6 +145,12 @@ impl Ledger {
                     let time = promise.time.saturating_sub(self.retention.margin());
                     lease.owed_until = now + time.saturating_sub(age);
                 }
+            }
+            let longest =
+                calendar.span(Config::RETENTIONS.end().saturating_sub(calendar.retained()));
+            if promise.may_be_longer && lease.extra_slots < longest {
+                lease.assumed_slots = longest - lease.extra_slots;
+                (lease.extra_slots, lease.is_prolonged) = (longest, true);
             }
             self.insert(entry.commitment, lease);
         }

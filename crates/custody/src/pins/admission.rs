@@ -19,7 +19,7 @@ use super::records::Records;
 use crate::chain::{is_admitted_for, lacks_set_of, lasting_from, validator_key};
 use crate::cx::Cx;
 use crate::ledger::Retention;
-use crate::{Admitting, DiskJob, SupplyError};
+use crate::{Admitting, DiskJob, Promise, SupplyError};
 
 /// An answer is for the last live slot, so it outlasts this pause.
 const ASK_EVERY: Duration = Duration::from_secs(1);
@@ -46,11 +46,29 @@ impl Admission {
         let calendar = cx.members.calendar();
         self.vouched = self.vouched.join(stored.prolonged);
         if stored.heights > calendar.kept() {
+            // A disk that has lost its slot was no further than the chain is now.
+            let reached = if reached > 0 { reached } else { cx.members.slot() };
             let end = calendar.after(reached, stored.heights + calendar.leeway + 1);
             let start = calendar.before(reached, stored.heights);
             self.vouched = self.vouched.join(Slots { start, end });
         }
         self.stored = Some(stored);
+    }
+
+    /// The disk has a claim of this slot from a longer retention, so other validators may have such claims too.
+    pub fn on_longer_promise(&mut self, cx: &Cx, slot: Slot, promise: Promise) {
+        let calendar = cx.members.calendar();
+        let longest = calendar.span(Config::RETENTIONS.end() + calendar.leeway);
+        let slots = if promise.may_be_longer { longest } else { promise.slots };
+        if slots > calendar.span(calendar.kept()) {
+            let end = calendar.after(slot.saturating_add(slots), 1);
+            self.vouched = self.vouched.join(Slots { start: slot, end });
+        }
+    }
+
+    /// The slots through which claims from a longer retention last, by this disk's word or an honest peer's.
+    pub fn vouched(&self) -> Slots {
+        self.vouched
     }
 
     fn store(&mut self, cx: &mut Cx) {

@@ -1,4 +1,4 @@
-//! Keeps the records of other validators' pins.
+//! Keeps the records of other validators' pins, and of followers'.
 //!
 //! An owner may lose its disk once its keepers have acknowledged a record, so the answer waits for the sync.
 //! One sync is under way at a time, and all messages that come meanwhile share the next.
@@ -10,8 +10,8 @@ use std::collections::BTreeMap;
 use swell_types::wire::repair::Repair;
 use swell_types::{PeerId, PinRecord, PublicKey};
 
+use super::followers::{Followers, is_followers};
 use super::records::Records;
-use crate::chain::validator_key;
 use crate::cx::Cx;
 use crate::holdings::Holdings;
 use crate::ledger::Retention;
@@ -33,6 +33,9 @@ type Batches = BTreeMap<(PeerId, PublicKey), Vec<Batch>>;
 #[derive(Clone, Debug, Default)]
 pub struct RecordLog {
     pub records: Records,
+    pub followers: Followers,
+    /// Anybody may follow, so followers begin one sync in a tick at most.
+    has_synced_for_follower: bool,
     /// The messages whose sync is under way.
     syncing: Option<Batches>,
     waiting: Batches,
@@ -51,22 +54,35 @@ impl RecordLog {
         numbers: (u64, u64),
         records: &[PinRecord],
     ) {
-        let Some(owner) = validator_key(cx, peer) else { return };
-        let owners = cx.quorum.candidates().len();
-        if !records.is_empty()
-            && !self.records.has_room(owner, owners, holdings.ledger.claim_count())
-        {
+        let Some(owner) = self.followers.owner(cx, peer) else { return };
+        let (calendar, retention) = (cx.members.calendar(), &holdings.ledger.retention);
+        let is_follower = is_followers(owner);
+        if is_follower && records.is_empty() && self.records.list(owner).is_none() {
+            // The numbers of an owner with no records would take room that nothing bounds.
+            return cx.answer(peer, Repair::PinsKept { session, upto: 0 });
+        }
+        let has_room = if is_follower {
+            let last =
+                calendar.after(holdings.reached.slot().max(cx.frontier()), calendar.retained());
+            self.records.has_room_for_follower(owner)
+                && records.iter().all(|it| it.term.slot <= Some(last))
+        } else {
+            let owners = cx.quorum.candidates().len();
+            self.records.has_room(owner, owners, holdings.ledger.claim_count())
+        };
+        if !records.is_empty() && !has_room {
             return;
         }
-        let records = Vec::from_iter(
-            records.iter().map(|&it| (owner, Records::to_keep(it, &holdings.ledger.retention))),
-        );
+        let records =
+            Vec::from_iter(records.iter().map(|&it| (owner, Records::to_keep(it, retention))));
         self.keep(cx, holdings, &records);
         let waiting = self.waiting.entry((peer, owner)).or_default();
         if waiting.len() < MAX_WAITING {
             waiting.push(Batch { session, numbers, records });
         }
-        self.sync_records(cx);
+        if !is_follower || !std::mem::replace(&mut self.has_synced_for_follower, true) {
+            self.sync_records(cx);
+        }
     }
 
     pub fn keep(&mut self, cx: &Cx, holdings: &Holdings, records: &[(PublicKey, PinRecord)]) {
@@ -105,13 +121,19 @@ impl RecordLog {
                 let upto = self.records.on_numbers(owner, session, after, upto);
                 answer = Some(Repair::PinsKept { session, upto });
             }
+            // Another follower may have the link's number by now.
+            let answer = answer.filter(|_| self.followers.owner(cx, peer) == Some(owner));
             answer.into_iter().for_each(|answer| cx.answer(peer, answer));
         }
-        self.sync_records(cx);
+        if !self.own.is_empty() || self.waiting.keys().any(|it| !is_followers(it.1)) {
+            self.sync_records(cx);
+        }
     }
 
     /// Drops the records that have ended, from the lists and in time from the disk.
     pub fn on_tick(&mut self, cx: &mut Cx, retention: &Retention) {
+        self.has_synced_for_follower = false;
+        self.sync_records(cx);
         self.records.relist(cx.now, retention);
         let rewrite = self.records.compact(cx.now, retention, cx.members);
         cx.outputs.extend(rewrite.map(Output::Disk));

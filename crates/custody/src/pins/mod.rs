@@ -1,6 +1,7 @@
 //! Pins: the claims on blocks that have no accepted header, and the records that bring a lost one back.
 //!
-//! A pin is in no peer's list of blocks. Its *owner* therefore sends a small record of it to up to 32 *keepers*.
+//! A pin is in no peer's list of blocks. Its *owner* therefore sends a small record of it to up to 32 *keepers*. A follower's
+//! keepers are [its upstreams](followers).
 //!
 //! | type | job |
 //! |---|---|
@@ -14,6 +15,7 @@
 mod admission;
 mod dating;
 mod false_slots;
+mod followers;
 mod log;
 mod lost;
 mod outbox;
@@ -33,13 +35,13 @@ pub use self::admission::Admission;
 pub use self::dating::{Dating, LAST_SLOT};
 use self::log::RecordLog;
 use self::lost::LostPins;
-use self::outbox::Outbox;
+use self::outbox::{Fanout, Outbox};
 pub use self::record::draw_keepers;
 pub use self::record::place;
 use self::record::{is_own_record, own_record};
 use self::returns::Returns;
 use crate::Promise;
-use crate::chain::validator_key;
+use crate::chain::{has_share, may_confirm, validator_key};
 use crate::cx::Cx;
 use crate::holdings::{Holdings, weight};
 use crate::ledger::{Left, PINS};
@@ -81,6 +83,32 @@ impl Pins {
         }
     }
 
+    /// A validator, or an upstream, has linked.
+    pub fn on_link_up(&mut self, cx: &mut Cx, holdings: &Holdings, peer: PeerId) {
+        followers::ask_to_keep(cx, peer);
+        self.outbox.doubt(cx.now, peer);
+        self.outbox.send_records(cx, holdings, peer);
+    }
+
+    /// An upstream is a keeper for as long as the link on which it has said so.
+    pub fn on_keeping(&mut self, cx: &mut Cx, holdings: &Holdings, upstream: PeerId) {
+        self.set_upstream(upstream, true);
+        self.outbox.send_records(cx, holdings, upstream);
+    }
+
+    pub fn on_link_down(&mut self, cx: &Cx, peer: PeerId) {
+        self.log.followers.on_link_down(peer);
+        if cx.is_follower() {
+            self.set_upstream(peer, false);
+        }
+    }
+
+    fn set_upstream(&mut self, upstream: PeerId, is_keeper: bool) {
+        let others = self.outbox.keepers().filter(|&keeper| keeper != upstream);
+        let keepers = Vec::from_iter(others.chain(is_keeper.then_some(upstream)));
+        self.outbox.set_keepers(&keepers, keepers.len());
+    }
+
     /// Records the pins among the claims that a save has synced, and says whether there are any.
     pub fn on_saved(
         &mut self,
@@ -99,6 +127,28 @@ impl Pins {
         has_pin
     }
 
+    /// Pins a published block that this node has saved, and of which it has no share. It has given a receipt for the
+    /// block, and no list would tell an emptied disk so.
+    pub fn pin_without_share(
+        &mut self,
+        cx: &Cx,
+        holdings: &mut Holdings,
+        root: Root,
+        saved: &[Claim],
+    ) {
+        let published = saved.iter().filter(|it| matches!(it, Claim::Published { .. }));
+        let header = published.filter_map(Claim::header).max_by_key(|header| header.slot);
+        if let Some(&header) = header.filter(|it| may_confirm(cx) && !has_share(cx, it.slot))
+            && let Some(entry) = holdings.ledger.get(root).filter(|it| !it.held().is_empty())
+        {
+            let mut pins = PINS.into_iter().filter_map(|key| entry.lease(key));
+            if !pins.any(|pin| pin.claim.slot().is_none_or(|slot| slot >= header.slot)) {
+                let pin = Claim::Fetched { header: Some(header), slot: Some(header.slot) };
+                holdings.ledger.claim(cx.now, header.commitment, pin);
+            }
+        }
+    }
+
     /// Records a saved supply on this node's own disk, unless keepers will return it. They stop admitting a leaver.
     fn record_pin_at_home(&mut self, cx: &mut Cx, holdings: &Holdings, root: Root) {
         if (!cx.authority().has_keepers(cx) || cx.members.is_outside())
@@ -108,7 +158,11 @@ impl Pins {
             self.log.keep_own(
                 cx,
                 holdings,
-                own_record(cx.config, entry.commitment, pin.term(cx.now)),
+                own_record(
+                    cx.config,
+                    entry.commitment,
+                    pin.stated_term(cx.now, &holdings.ledger.retention),
+                ),
             );
         }
     }
@@ -129,20 +183,34 @@ impl Pins {
     }
 
     /// Gives a root its pin back, if this node's own record shows a later one than the ledger has.
-    fn restore_lost_pin(&mut self, cx: &Cx, holdings: &mut Holdings, root: Root) {
+    fn restore_lost_pin(&mut self, cx: &mut Cx, holdings: &mut Holdings, root: Root) {
         let record = self.log.records.get(cx.now, cx.members.key(), root);
         let Some((entry, record)) = holdings.ledger.get(root).zip(record) else { return };
         let (slot, end) = (record.term.slot, |slot: Option<Slot>| slot.unwrap_or(Slot::MAX));
-        if entry.lease(ClaimKey::Pinned).map(|pin| end(pin.claim.slot())) < Some(end(slot)) {
+        if entry.lease(ClaimKey::Pinned).map(|pin| end(pin.claim.slot())) >= Some(end(slot)) {
+            return;
+        }
+        let term = holdings.ledger.retention.bound(record.term);
+        let adopted = entry.lease(ClaimKey::Adopted).map(|it| end(it.owed_slot()));
+        if !Left::of(term).is_stated() {
             let takes_room = self.supplied.contains_key(&root);
             let pin = Claim::Pinned { slot, floor: slot.unwrap_or(0), takes_room };
             holdings.ledger.claim(cx.now, record.commitment, pin);
-            holdings.note_confirmed(root);
+        } else if adopted < Some(end(holdings.ledger.retention.owed_slot(term))) {
+            // A new pin would have the present retention, and the record has a longer one.
+            holdings.adopt(cx, record.commitment, cx.members.key(), term);
         }
+        holdings.note_confirmed(root);
     }
 
     /// The disk has brought a root. While a round `is_listing`, its record waits for the keepers' lists.
-    pub fn on_restored(&mut self, cx: &Cx, holdings: &mut Holdings, root: Root, is_listing: bool) {
+    pub fn on_restored(
+        &mut self,
+        cx: &mut Cx,
+        holdings: &mut Holdings,
+        root: Root,
+        is_listing: bool,
+    ) {
         let pin = holdings.ledger.get(root).and_then(|entry| entry.lease(ClaimKey::Pinned));
         if let Some(&Claim::Pinned { floor, takes_room: true, .. }) = pin.map(|it| &it.claim) {
             self.supplied.entry(root).or_insert(floor);
@@ -173,7 +241,8 @@ impl Pins {
         peer: PeerId,
         record: &PinRecord,
     ) -> Returned {
-        let Some(keeper) = validator_key(cx, peer) else { return Returned::Settled };
+        let upstream = cx.config.upstreams.get(peer.index()).copied();
+        let Some(keeper) = validator_key(cx, peer).or(upstream) else { return Returned::Settled };
         // The tag covers the slot and the retention, but not the time.
         let term = holdings.ledger.retention.bound(record.term);
         let owed_slot = holdings.ledger.retention.owed_slot(term);
@@ -213,6 +282,10 @@ impl Pins {
         }
         holdings.adopt(cx, record.commitment, keeper, term);
         holdings.note_confirmed(root);
+        if is_retained {
+            // The block may be out of reach, and then no save records the pin at the keepers that have lost it.
+            self.outbox.push(cx.now, root, Fanout::All);
+        }
         if !is_retained && !self.returns.add(cx.now, keeper, record) {
             return Returned::Settled;
         }
@@ -223,18 +296,40 @@ impl Pins {
     /// The disk has given the retention of each of a root's claims.
     pub fn on_promised(
         &mut self,
+        cx: &Cx,
         holdings: &mut Holdings,
         root: Root,
         claims: &[(ClaimKey, Promise, Duration)],
     ) {
-        // Pins of an earlier format stay for very long, and would leave new ones no room. The old disk bounds them.
-        let is_old = |key| claims.iter().any(|it| it.0 == key && it.1.may_be_longer);
-        if is_old(ClaimKey::Pinned) {
-            self.supplied.remove(&root);
+        let present = holdings.ledger.promise();
+        for &(key, promise, _) in claims.iter().filter(|it| present.longer(it.1) != present) {
+            // Pins from a longer retention would leave new ones no room. The earlier room has bounded them.
+            match key {
+                ClaimKey::Pinned => _ = self.supplied.remove(&root),
+                ClaimKey::Adopted => holdings.trust.remove(root),
+                _ => {}
+            }
+            self.lost.on_longer_promise(promise);
+            let lease = holdings.ledger.get(root).and_then(|entry| entry.lease(key));
+            let reached = holdings.reached.highest().max(cx.members.slot());
+            if let Some(slot) = lease.and_then(|it| it.claim.slot()) {
+                self.admission.on_longer_promise(cx, slot.min(reached), promise);
+            }
         }
-        if is_old(ClaimKey::Adopted) {
-            holdings.trust.remove(root);
-        }
+    }
+
+    /// Stops keeping the blocks that a start has found, once none can have a pin that the ledger lacks.
+    pub fn review_lost(
+        &mut self,
+        cx: &Cx,
+        holdings: &Holdings,
+        has_heard_keepers: impl Fn() -> bool,
+    ) {
+        let keeps_own = !cx.authority().has_keepers(cx) || cx.view.has_left;
+        let has_others = !keeps_own || cx.is_follower();
+        let has_records =
+            || !(keeps_own && self.log.records.is_unread) && (!has_others || has_heard_keepers());
+        self.lost.review(cx, holdings, self.admission.vouched(), has_records);
     }
 
     /// Gives back the room of a root's claims that have gone.

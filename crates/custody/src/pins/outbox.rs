@@ -85,8 +85,6 @@ pub struct Outbox {
     supplies: BTreeMap<Root, Held>,
     /// Since when no keeper has been live.
     cut_off_since: Option<Time>,
-    /// True once one has been live in this process.
-    pub has_had_keeper: bool,
     /// A supply with few keepers that was answered before any had it: the last in an outage, or else the first.
     answered_early: Option<Root>,
     /// True while readiness waits for the keepers.
@@ -196,7 +194,6 @@ impl Outbox {
         if is_cut_off {
             self.waiting_since = cx.now;
         }
-        self.has_had_keeper |= !is_cut_off;
         self.cut_off_since = is_cut_off.then(|| self.cut_off_since.unwrap_or(cx.now));
         let waited = cx.now - self.waiting_since;
         self.answered_early.take_if(|root| !is_unrecorded(*root));
@@ -227,6 +224,7 @@ impl Outbox {
         self.is_awaited |= !to_widen.is_empty();
         to_widen.into_iter().for_each(|root| self.push(cx.now, root, Fanout::All));
         let is_worth_waiting = match is_cut_off {
+            _ if cx.is_follower() => false,
             true => self.current > 0,
             false => self.is_awaited && (waited < 2 * PATIENCE || !self.have_several(cx)),
         };

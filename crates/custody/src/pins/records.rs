@@ -9,12 +9,17 @@ use swell_codec::Root;
 use swell_types::wire::repair::Slots;
 use swell_types::{Membership, PinRecord, PublicKey, Slot, Term, Time};
 
+use super::followers::is_followers;
 use super::record::place;
 use crate::DiskJob;
+use crate::holdings::MAX_SUPPLIED;
 use crate::ledger::{Digests, Left, Retention, in_turn};
 
 /// With so many records in all, an owner gets room only for its [share](Records::has_room).
 const MAX_RECORDS: usize = 1 << 17;
+/// All followers together have room for so many more, and each for all the supplies that it can have.
+const MAX_OF_FOLLOWERS: usize = 1 << 16;
+const MAX_OF_FOLLOWER: usize = 2 * MAX_SUPPLIED as usize;
 /// So many records are checked in each tick, in turn, for whether they are still in force.
 const CHECKS_PER_TICK: usize = 2048;
 /// The log is replaced this often in a retention, which brings the times in it up to date.
@@ -73,6 +78,8 @@ struct Owner {
 pub struct Records {
     owners: BTreeMap<PublicKey, Owner>,
     count: usize,
+    /// So many of those are followers'.
+    of_followers: usize,
     latest_slot: Slot,
     /// The value of [`prolonged`](Self::prolonged), unless it may have changed.
     prolonged: Option<Slots>,
@@ -96,7 +103,8 @@ impl Records {
 
     /// An honest peer has witnessed records that last through these slots. Those within them ask for no more.
     pub fn witness(&mut self, now: Time, slots: Slots, retention: &Retention) {
-        let all = self.owners.values_mut().flat_map(|owner| owner.records.values_mut());
+        let owners = self.owners.iter_mut().filter(|it| !is_followers(*it.0));
+        let all = owners.flat_map(|(_, owner)| owner.records.values_mut());
         let mut has_changed = false;
         for kept in all.filter(|it| !it.is_witnessed && slots.join(it.lifetime(retention)) == slots)
         {
@@ -134,6 +142,7 @@ impl Records {
         let time = match record.term.slot {
             Some(_) if left.is_stated() => left.time,
             Some(_) => left.time.min(retention.promised()),
+            None if left.is_stated() => left.time.max(retention.kept()),
             None => retention.kept(),
         };
         let (slot, extra_slots) =
@@ -142,6 +151,7 @@ impl Records {
         let Owner { records, list, .. } = self.owners.entry(owner).or_default();
         let kept = records.entry(record.commitment.root()).or_insert_with(|| {
             self.count += 1;
+            self.of_followers += usize::from(is_followers(owner));
             new.clone()
         });
         kept.owed_until = kept.owed_until.max(new.owed_until);
@@ -154,6 +164,8 @@ impl Records {
                 is_witnessed || (kept.is_witnessed && kept.owed_slot() == new.owed_slot());
             *kept = Kept { is_witnessed, owed_until: kept.owed_until, ..new };
         }
+        // A follower's record must keep no leaver admitted.
+        kept.is_witnessed &= !is_followers(owner);
         self.prolonged.take_if(|_| kept.is_prolonged());
         list.set(place(&kept.record), kept.is_in_force(now, retention));
         self.latest_slot = self.latest_slot.max(slot);
@@ -165,7 +177,12 @@ impl Records {
     /// each of so many `owners` grows with this node's own `claims`, since a chain may supply every block.
     pub fn has_room(&self, owner: PublicKey, owners: usize, claims: usize) -> bool {
         let own = self.owners.get(&owner).map_or(0, |owner| owner.records.len());
-        self.count < MAX_RECORDS || own < MAX_RECORDS / owners.max(1) + claims
+        self.count - self.of_followers < MAX_RECORDS || own < MAX_RECORDS / owners.max(1) + claims
+    }
+
+    pub fn has_room_for_follower(&self, owner: PublicKey) -> bool {
+        let own = self.owners.get(&owner).map_or(0, |owner| owner.records.len());
+        self.of_followers < MAX_OF_FOLLOWERS && own < MAX_OF_FOLLOWER
     }
 
     /// Notes that the owner's numbers from `after` to `upto` have come, and gives the number to acknowledge.
@@ -245,6 +262,7 @@ impl Records {
             !owner.records.is_empty() || members.find(&key).is_some()
         });
         self.prolonged = None;
+        self.of_followers = records.iter().filter(|it| is_followers(it.0)).count();
         (self.count, self.appended, self.rewrite_at) = (records.len(), 0, None);
         self.rewrite_by(now + retention.kept() / REWRITES_PER_RETENTION);
         Some(DiskJob::Pins { records, is_all: true })

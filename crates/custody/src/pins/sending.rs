@@ -42,7 +42,10 @@ impl Outbox {
             [true, false, _] if is_pinned_live(entry, &holdings.ledger.retention) => Fanout::Few,
             _ => Fanout::All,
         };
-        self.push(cx.now, root, reach);
+        // A follower has given no receipt for a block that it has only fetched, and its upstreams list published ones.
+        if reach == Fanout::All || !cx.is_follower() {
+            self.push(cx.now, root, reach);
+        }
     }
 
     /// Records the pins that were on the disk. That waits for the keepers' lists, since the disk may be old.
@@ -87,6 +90,10 @@ impl Outbox {
     pub fn on_tick(&mut self, cx: &mut Cx, holdings: &Holdings) {
         self.audit(cx.now);
         self.settle(cx);
+        if cx.is_follower() {
+            // Its links stand whatever custody does.
+            return self.send_new_records(cx, holdings);
+        }
         let mut standing = Vec::from_iter(self.keepers().filter(|&peer| cx.is_live(peer)));
         standing.sort_by_key(|&peer| quorum::is_hub(cx.quorum.epoch(), peer));
         standing.truncate(STANDING_KEEPERS);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use swell_codec::{Root, Verdict};
-use swell_types::{Claim, ClaimKey, FollowerId, PeerId, Slot, Timing, quorum};
+use swell_types::{Claim, ClaimKey, FollowerId, PeerId, Slot, Timing};
 
 use super::Pins;
 use super::dating::LAST_SLOT;
@@ -92,12 +92,9 @@ impl Pins {
         cx.outputs.push_back(Output::Supplied(root, result));
         let header = holdings.ledger.get(root).and_then(|entry| entry.header(cx.members));
         let is_own_block = header.is_some_and(|header| header.proposer == cx.members.key());
-        let needs_no_keeper = match is_admitted_for(cx, cx.frontier()) {
-            // A quorum must not halt for the others, and a chain may supply before its node has had any peer.
-            true => quorum::is_own(cx.members) || !self.outbox.has_had_keeper,
-            // Validators will not admit a leaver that serves its followers.
-            false => !supply.askers.is_empty(),
-        };
+        // No upstream has to keep a follower's records, and validators will not admit a leaver that serves its followers.
+        let needs_no_keeper =
+            cx.is_follower() || (!is_admitted_for(cx, cx.frontier()) && !supply.askers.is_empty());
         self.outbox.hold_supply(root, Held { since: cx.now, is_own_block, needs_no_keeper });
         self.outbox.settle(cx);
     }

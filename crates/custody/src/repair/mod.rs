@@ -9,6 +9,7 @@
 //! |---|---|
 //! | [`Repairer`] | begins and ends rounds, notices gaps, and takes the pages that peers send |
 //! | [`Canvass`] | which validators a round reads, and how long it waits for each |
+//! | [`UpstreamRecords`] | the records of its pins that a follower's round waits for |
 //! | [`Fetcher`] | runs the jobs, and seeks the holders of lost pins |
 //! | [`Deletions`] | how far honest peers have deleted blocks |
 //! | [`Downtime`] | the blocks that a restarted node has never confirmed |
@@ -23,6 +24,7 @@ mod locator;
 mod pages;
 mod reading;
 mod unjudged;
+mod upstream_records;
 
 use std::time::Duration;
 
@@ -38,6 +40,7 @@ use self::fetcher::Fetcher;
 pub use self::pages::{Comparison, pages_of};
 pub use self::reading::{Origin, Page};
 pub use self::unjudged::Unjudged;
+use self::upstream_records::UpstreamRecords;
 use crate::catch_up::{Attendance, CatchUp, Gap, PAUSE, STALL};
 use crate::chain::is_slot_guessed;
 use crate::cx::Cx;
@@ -71,6 +74,7 @@ pub struct Repairer {
     catch_up: CatchUp,
     /// A follower has none, since it reads all its upstreams and dials nobody else.
     canvass: Option<Canvass>,
+    upstream_records: UpstreamRecords,
     /// When a peer last answered a comparison.
     answered_at: Option<Time>,
     partitioned_since: Option<Time>,
@@ -99,6 +103,7 @@ impl Repairer {
             lists: Lists::default(),
             catch_up: CatchUp::default(),
             canvass: is_validator.then(Canvass::default),
+            upstream_records: UpstreamRecords::default(),
             answered_at: None,
             partitioned_since: None,
             was_ahead: false,
@@ -131,7 +136,7 @@ impl Repairer {
 
     /// True if a round has ended in which half of the keepers have returned their records.
     pub fn has_heard_keepers(&self) -> bool {
-        let Some(canvass) = &self.canvass else { return false };
+        let Some(canvass) = &self.canvass else { return !self.is_listing() };
         let (read, unread) = canvass.split_keepers(&self.lists);
         read.len() >= unread.len().max(1) && !self.is_listing()
     }
@@ -165,7 +170,14 @@ impl Repairer {
         self.run_check(cx, holdings, headers);
     }
 
+    /// An upstream has said that it has records of this follower's pins.
+    pub fn on_has_records(&mut self, cx: &mut Cx, holdings: &mut Holdings, peer: PeerId) {
+        self.upstream_records.on_has_records(cx.now, peer);
+        self.ask_for_lists(cx, holdings);
+    }
+
     pub fn on_link_down(&mut self, peer: PeerId) {
+        self.upstream_records.on_link_down(peer);
         self.lists.blocks.on_link_down(peer);
         self.lists.pins.on_link_down(peer);
         self.catch_up.forget_follower(peer);
@@ -366,7 +378,10 @@ impl Repairer {
         self.name_untaken(cx, holdings, headers);
         let has_ended = match &mut self.canvass {
             Some(canvass) => canvass.has_ended(cx, &self.lists, &self.catch_up),
-            None => self.catch_up.has_read_since(Gap::Outage),
+            None => {
+                self.catch_up.has_read_since(Gap::Outage)
+                    && !self.upstream_records.are_awaited(cx.now, &self.lists.pins)
+            }
         };
         if has_ended {
             (self.round, self.catch_up.has_been_complete) =

@@ -2,6 +2,7 @@
 
 mod debts;
 pub mod lowered;
+mod taken_over;
 mod waits;
 
 use swell_types::Term;

@@ -1,4 +1,4 @@
-//! Claims from a disk format that stored no retention are kept for the longest, and owed for the present one.
+//! Claims from a disk format that stored no retention are owed for the longest.
 
 use std::time::Duration;
 
@@ -8,8 +8,8 @@ use crate::{DiskNews, Input, Promise};
 /// Restarts every node on a disk whose claims have no retention of their own.
 fn upgrade(net: &mut Net) {
     net.run(10);
-    (0..4).for_each(|node| net.stop(node));
-    for node in 0..4 {
+    (0..net.nodes.len()).for_each(|node| net.stop(node));
+    for node in 0..net.nodes.len() {
         net.start_untold(node);
         let promise = Promise { may_be_longer: true, ..net.custodian(node).promise() };
         for (root, (_, claims)) in net.nodes[node].disk.roots.clone() {
@@ -59,19 +59,27 @@ fn old_blocks_are_listed_and_served_by_root_for_the_longest_retention() {
 }
 
 #[test]
-fn drains_and_new_disks_go_by_the_present_retention() {
-    let mut net = Net::new(4, 0, only_slots_count);
-    let roots = [published(&mut net, 0..4), supplied(&mut net, [3])];
-    upgrade(&mut net);
-    for slot in [50, 300] {
-        let mut net = net.clone();
-        live_until(&mut net, slot);
-        net.input(3, Input::Drain(true));
-        assert!(net.run_until(10, |net| net.custodian(3).is_safe_to_wipe()), "slot {slot}");
-        net.wipe(3);
-        net.wait_until_ready(3);
-        assert_eq!(roots.map(|root| net.hold([3], root)), [slot < 100; 2]);
-        assert_eq!(net.custodian(3).unobtainable(), []);
+fn drains_and_new_disks_go_by_the_longest_retention() {
+    let settings = [only_slots_count, by_default, by_clock];
+    for (count, configure) in [4, 4, 4, 13].into_iter().zip(settings.into_iter().cycle()) {
+        let mut net = Net::new(count, 0, configure);
+        let roots = [published(&mut net, 0..count), supplied(&mut net, [3])];
+        upgrade(&mut net);
+        for slot in [50, 300] {
+            let mut net = net.clone();
+            live_until(&mut net, slot);
+            for node in (3..count).chain(0..4) {
+                net.input(node, Input::Drain(true));
+                let is_safe = net.run_until(10, |net| net.custodian(node).is_safe_to_wipe());
+                assert!(is_safe, "node {node} of {count}, slot {slot}");
+                net.wipe(node);
+                net.wait_until_ready(node);
+                assert_eq!(net.custodian(node).unobtainable(), []);
+            }
+            assert_eq!(roots.map(|root| net.hold([3], root)), [true; 2]);
+            live_until(&mut net, 1000);
+            assert_eq!(roots.map(|root| net.hold([3], root)), [true; 2]);
+        }
     }
 }
 

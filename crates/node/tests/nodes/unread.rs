@@ -193,9 +193,9 @@ async fn a_peer_whose_custody_is_unread_does_not_clear_a_wiped_node_to_sign_agai
 async fn a_supplied_block_is_served_again_after_failed_reads() {
     let (cluster, bytes) = (Cluster::new(2), block(1, 200_000));
     let (holder, refusal) = start(&cluster, None);
+    let asker = cluster.builder(1).start().unwrap();
     let root = holder.supply(bytes.clone()).await.unwrap();
     *refusal.lock().unwrap() = Some(("read", ".custody"));
-    let asker = cluster.builder(1).start().unwrap();
     eventually(async || {
         asker.get(root, Duration::from_millis(100)).await.ok();
         holder.status().await.unwrap().store.failed_reads > 0
@@ -952,6 +952,13 @@ fn encoded(bytes: &Bytes) -> Arc<swell_codec::Encoded> {
     Arc::new(swell_codec::encode(bytes.clone()).unwrap())
 }
 
+/// Supplies a node whose only keeper is down. It saves and keeps the block, and fails for want of the record alone.
+async fn supply_alone(node: &Node, bytes: &Bytes) -> Root {
+    let refusal = node.supply(bytes.clone()).await.unwrap_err();
+    assert!(matches!(refusal, Error::CatchingUp(swell_node::Reason::Unrecorded)), "{refusal}");
+    encoded(bytes).commitment().root()
+}
+
 /// A block's header of this slot, by node 1, and its first k chunks.
 fn published(bytes: &Bytes, slot: Slot) -> (Header, ToSave) {
     let (chain, block) = (swell_protocol::ChainId::named("test"), encoded(bytes));
@@ -968,7 +975,7 @@ async fn a_block_is_not_taken_for_old_while_the_file_of_its_last_save_is_unread(
     open_store(&cluster).save(&signed, swell_codec::Pieces::from_iter([])).unwrap();
     run_for(&cluster, 1);
     let (node, _) = start_counting(&cluster, 102, None);
-    let root = node.supply(bytes.clone()).await.unwrap();
+    let root = supply_alone(&node, &bytes).await;
     node.shutdown().await;
     run_for(&cluster, 20);
 
@@ -1085,7 +1092,7 @@ async fn a_supply_relies_on_no_save_that_could_not_be_synced() {
         let directory = Directory::new(cluster.data_dir(0)).unwrap();
         let disk = Arc::new(Refusing(directory, String::new(), refusal));
         let node = cluster.builder(0).retained_slots(100).slot(102).disk(disk).start().unwrap();
-        let root = node.supply(bytes).await.unwrap();
+        let root = supply_alone(&node, &bytes).await;
         node.shutdown().await;
         // The power fails.
         std::fs::write(cluster.data_dir(0).join("000000000001.custody"), "").unwrap();

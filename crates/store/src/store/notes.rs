@@ -5,7 +5,7 @@
 
 use std::io;
 
-use swell_protocol::custody::DiskNews;
+use swell_protocol::custody::{Admitting, DiskNews};
 use swell_protocol::wire::addresses::KnownRecord;
 use swell_protocol::{ClaimKey, LinkRates, PublicKey, Slot, Span};
 
@@ -13,7 +13,7 @@ use super::Store;
 use crate::error::Fault;
 use crate::mutex::locked;
 use crate::slots::Slots;
-use crate::{addresses, ages, proposers, rates};
+use crate::{addresses, admitting, ages, proposers, rates};
 
 /// What this process would have those files say. Its lock is never held across I/O.
 #[derive(Default)]
@@ -21,6 +21,10 @@ pub(crate) struct Hints {
     pub slots: Slots,
     /// What the file has, once it has been read.
     written_slots: Option<Slots>,
+    /// What the synced note of admission has.
+    synced_admitting: Admitting,
+    /// The note that the directory's earlier format stands for, if it had none.
+    pub implied_admitting: Admitting,
     /// The highest slot in the file, until the protocol has been told of it.
     pub unreported_slot: Slot,
     /// Rates that have yet to be written.
@@ -126,10 +130,14 @@ impl Store {
     }
 
     fn read_slots(&self) -> io::Result<()> {
-        let found = Slots::read(&*self.disk, &self.seal);
+        let found = Slots::read(&*self.disk, &self.seal)
+            .and_then(|slots| Ok((slots, admitting::read(&*self.disk, &self.seal)?)));
         let mut hints = locked(&self.hints);
-        hints.written_slots = found.as_ref().ok().copied();
-        let found = found?;
+        hints.written_slots = found.as_ref().ok().map(|it| it.0);
+        let (mut found, synced) = found?;
+        hints.synced_admitting = synced;
+        let notes = [synced, std::mem::take(&mut hints.implied_admitting)];
+        found.admitting = notes.into_iter().fold(found.admitting, admitting::join);
         let reached = hints.slots.reached.max(found.reached);
         let deleted_before = hints.slots.deleted_before.max(found.deleted_before);
         let emptied_in = hints.slots.emptied_in.or(found.emptied_in);
@@ -212,10 +220,14 @@ impl Store {
     }
 
     fn write_slots(&self) -> io::Result<()> {
-        let Hints { slots, written_slots, .. } = *locked(&self.hints);
+        let Hints { slots, written_slots, synced_admitting, .. } = *locked(&self.hints);
         if written_slots.is_some_and(|written| written != slots) {
             slots.write(&*self.disk, &self.seal)?;
             locked(&self.hints).written_slots.iter_mut().for_each(|written| *written = slots);
+        }
+        if written_slots.is_some() && synced_admitting != slots.admitting {
+            admitting::write(&*self.disk, &self.seal, slots.admitting)?;
+            locked(&self.hints).synced_admitting = slots.admitting;
         }
         Ok(())
     }

@@ -16,7 +16,7 @@ use crate::frame::Mark;
 use crate::identity::Record;
 use crate::manifest::Manifest;
 use crate::mutex::locked;
-use crate::{drain, format3, guard, identity, retention, slots};
+use crate::{admitting, drain, format3, format5, guard, identity, retention, slots};
 
 #[derive(Default)]
 pub(crate) struct Opening {
@@ -147,6 +147,9 @@ impl Store {
                 Ok(record @ Record::Outdated(format)) => {
                     if opening.outdated.replace(record).is_none() {
                         tracing::info!("migrating the data directory to format {}", FORMAT_VERSION);
+                    }
+                    if format < format5::FORMAT_VERSION {
+                        locked(&self.hints).implied_admitting = admitting::UNKNOWN;
                     }
                     // An earlier release would delete whatever is saved under its identity.
                     self.disk.set_open(false);

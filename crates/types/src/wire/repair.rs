@@ -232,6 +232,10 @@ wire_enum! {
         25 => Prolonged { slots: Slots },
         /// The sender has only these chunks of a block that it offers. They are enough for a `Confirm`.
         26 => Part { nonce: [u8; 16], root: Root, chunks: crate::IndexSet },
+        /// A follower asks its upstream to keep the records of its pins, and to file them under this secret.
+        27 => KeepPins { name: [u8; 32] },
+        /// The answer to `KeepPins`: the sender takes `Pins` on this link, and may have earlier records.
+        28 => KeepingPins { has_records: bool },
     }
 }
 

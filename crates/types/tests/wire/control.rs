@@ -165,6 +165,8 @@ fn repairs(header: Header) -> Vec<(&'static str, Control)> {
         ("Repair::Member", Repair::Member { slot: 7 }),
         ("Repair::Prolonged", Repair::Prolonged { slots: Slots { start: 7, end: 1012 } }),
         ("Repair::Part", Repair::Part { nonce, root, chunks: (2..5).into() }),
+        ("Repair::KeepPins", Repair::KeepPins { name: [7; 32] }),
+        ("Repair::KeepingPins", Repair::KeepingPins { has_records: true }),
         ("Repair::Check", Repair::Check { root }),
         ("Repair::Holds", Repair::Holds { root, seen_in: Some(7) }),
         ("Repair::Offer", Repair::Offer { nonce, blocks: List(vec![(header.commitment, term)]) }),

@@ -52,14 +52,13 @@ fn lists(net: &Net, node: usize, root: Root) -> bool {
 fn a_drain_hands_an_earlier_supply_over_only_for_its_whole_term() {
     for holders in [3..4, 0..4] {
         let mut net = Net::new(4, 0, long);
-        let root = supplied(&mut net, holders.clone());
+        let root = supplied(&mut net, holders);
         lower(&mut net, only_slots_count);
-        assert_eq!(drains(&mut net, 3), holders.start == 0);
-        net.advance(1900);
-        live(&mut net, 10);
         assert!(drains(&mut net, 3));
         net.wipe(3);
-        live(&mut net, 89);
+        net.cut(3);
+        net.advance(1900);
+        live(&mut net, 99);
         assert!((0..3).filter(|&node| lists(&net, node, root)).count() >= 2);
     }
 }
@@ -339,4 +338,80 @@ fn a_leaver_is_admitted_for_an_earlier_supply_from_just_after_its_set() {
     lower(&mut net, only_slots_count);
     live(&mut net, 200);
     assert!(net.nodes.iter().all(|node| node.admits_from.is_some_and(|slot| slot < 20)));
+}
+
+#[test]
+fn an_offer_gets_no_longer_term_than_an_earlier_retention_can_have_promised() {
+    let mut net = Net::new(4, 0, long);
+    lower(&mut net, only_slots_count);
+    for (heights, is_taken) in [(2004, true), (2300, false)] {
+        let root = supplied(&mut net, [3]);
+        let left_ms = crate::ledger::Left { heights, ..Default::default() }.to_ms();
+        let blocks = List(vec![(net.commitment(root), Term { slot: Some(1), left_ms })]);
+        net.send(3, 0, Repair::Offer { nonce: [1; 16], blocks });
+        net.run(10);
+        assert_eq!(net.hold([0], root), is_taken, "{heights}");
+    }
+}
+
+#[test]
+fn a_drain_hands_over_an_earlier_header_of_a_root_that_has_many_later_ones() {
+    let mut net = Net::new(4, 0, long);
+    let root = published(&mut net, 0..4);
+    lower(&mut net, only_slots_count);
+    for _ in 0..10 {
+        net.advance(1);
+        net.publish(root, 0..4);
+    }
+    live(&mut net, 150);
+    (0..3).for_each(|node| net.stop(node));
+    assert!(!drains(&mut net, 3));
+    (0..3).for_each(|node| net.start(node));
+    assert!(drains(&mut net, 3));
+}
+
+#[test]
+fn earlier_supplies_leave_new_ones_their_room() {
+    let mut net = Net::new(4, 0, long);
+    (0..400).for_each(|_| _ = supplied(&mut net, [1]));
+    lower(&mut net, only_slots_count);
+    (0..400).for_each(|_| _ = supplied(&mut net, [1]));
+    let root = net.block(100);
+    assert_eq!(net.supply(1, root), Err(SupplyError::NoRoom));
+}
+
+#[test]
+fn a_drain_waits_for_an_unread_file_however_long_that_takes() {
+    for configure in [only_slots_count, |it: &mut Config| by_clock(it, 100)] {
+        let mut net = Net::new(4, 0, configure);
+        let root = net.block(100);
+        net.input(3, Input::Disk(DiskNews::Unread(true)));
+        live(&mut net, 400);
+        assert!(!drains(&mut net, 3));
+        assert!(net.listing(3, root).is_none_or(|listing| !listing.is_complete));
+        net.input(3, Input::Disk(DiskNews::Unread(false)));
+        assert!(drains(&mut net, 3));
+    }
+}
+
+#[test]
+fn a_lost_renewal_of_a_supply_keeps_its_block_for_the_earlier_retention() {
+    for count in [1, 4] {
+        let mut net = Net::new(count, 0, long);
+        let root = supplied(&mut net, [0]);
+        net.run(10);
+        let before = net.nodes[0].disk.roots[&root].clone();
+        net.advance(1950);
+        net.supply(0, root).unwrap();
+        net.run(10);
+        net.nodes[0].disk.roots.insert(root, before);
+        net.cut(0);
+        lower(&mut net, only_slots_count);
+        net.pause(Duration::from_secs(13_000));
+        net.advance(1000);
+        net.run(700);
+        net.nodes[0].is_cut_off = false;
+        net.run(30);
+        assert!(lists(&net, 0, root), "among {count}");
+    }
 }

@@ -215,18 +215,50 @@ fn a_validator_that_claims_a_later_slot_holds_up_no_drain() {
     }
 }
 
-/// A quorum must go on without the others. Nothing outside the lost disk differs from a history with no such supply.
 #[test]
-#[should_panic(expected = "no keeper has heard of it")]
-fn known_issue_cut_supply_a_wiped_quorum_takes_back_what_it_was_supplied_with_while_cut_off() {
-    let mut net = with_stakes(&[7, 2, 1]);
-    net.replace_sets(&[(0, 0..3)], false);
-    net.cut(0);
-    let root = confirmed(&mut net, 1);
-    net.wipe(0);
-    net.nodes[0].is_cut_off = false;
-    net.wait_until_ready(0);
-    assert!(net.hold([0], root), "no keeper has heard of it");
+fn neither_a_quorum_nor_a_node_that_has_had_no_peer_confirms_a_supply_that_a_wipe_would_hide() {
+    for stakes in [[7, 2, 1], [1, 1, 1]] {
+        let mut net = with_stakes(&stakes);
+        net.replace_sets(&[(0, 0..3)], false);
+        net.cut(0);
+        if stakes[0] == 1 {
+            net.restart(0);
+        }
+        let root = supplied(&mut net, [1, 0]);
+        assert!(net.run_until(6, |net| net.nodes[0].unrecorded == [root]), "{stakes:?}");
+        assert!(net.nodes[0].recorded.is_empty());
+        // One keeper is enough.
+        net.stop(2);
+        net.nodes[0].is_cut_off = false;
+        net.run(2);
+        let root = confirmed(&mut net, 1);
+        net.wipe(0);
+        net.start(2);
+        assert_ready_with(&mut net, &[root]);
+    }
+}
+
+#[test]
+fn a_sets_only_validator_needs_no_keeper() {
+    let mut net = Net::new(1, 0, by_default);
+    let root = supplied(&mut net, [0]);
+    assert_eq!(net.nodes[0].recorded, [root]);
+}
+
+#[test]
+fn a_restored_pin_whose_block_is_out_of_reach_is_recorded_again() {
+    let mut net = Net::new(4, 0, by_default);
+    let root = confirmed(&mut net, 3);
+    net.run(10);
+    net.stop(3);
+    net.nodes[3].disk.pins.clear();
+    for node in 0..3 {
+        net.wipe(node);
+        net.wait_until_ready(node);
+    }
+    net.restart(0);
+    net.start(3);
+    assert_ready_with(&mut net, &[root]);
 }
 
 /// Every node gets the same inputs as on a chain that really is in slot 1 at the supply, which names no slot.
