@@ -159,6 +159,7 @@ func pause(ctx context.Context) bool {
 
 // open gives a successful response, whose body is yet to be read, and how many tries that took.
 func (c *Client) open(ctx context.Context, r request) (*http.Response, int, error) {
+	var cause *Refusal
 	for tries := 1; ; tries++ {
 		request, err := http.NewRequestWithContext(ctx, r.method, c.url+r.path, bytes.NewReader(r.body))
 		if err != nil {
@@ -173,6 +174,13 @@ func (c *Client) open(ctx context.Context, r request) (*http.Response, int, erro
 				return response, tries, nil
 			}
 			refusal := refusalOf(response)
+			if refusal.Reason != "" {
+				cause = refusal
+			} else if cause != nil && errors.Is(refusal, ErrWrongTime) {
+				// The slot has passed during the tries, so what held them up has cost the turn.
+				refusal.Reason = cause.Reason
+				refusal.Message = "the slot has passed while the node refused it: " + cause.Message
+			}
 			err = refusal
 			// A proxy gives 504 while its node is silent. The node's own 504 has a word.
 			isSilent := status == http.StatusGatewayTimeout && refusal.Word == noWord

@@ -35,6 +35,22 @@ func TestABusyNodeGetsTheWholeRequestAgain(t *testing.T) {
 	}
 }
 
+func TestAPassedSlotKeepsItsCause(t *testing.T) {
+	var tries atomic.Int32
+	client := serve(t, func(w http.ResponseWriter, _ *http.Request) {
+		if tries.Add(1) == 1 {
+			http.Error(w, `{"error":"catching_up","reason":"key_is_held"}`, http.StatusServiceUnavailable)
+		} else {
+			http.Error(w, `{"error":"wrong_time"}`, http.StatusConflict)
+		}
+	})
+	var refusal *Refusal
+	_, err := client.Publish(t.Context(), 1, []byte("block"))
+	if !errors.Is(err, ErrWrongTime) || !errors.As(err, &refusal) || refusal.Reason != "key_is_held" {
+		t.Fatal(err)
+	}
+}
+
 func TestAnAnswerThatIsCutShortIsAskedForAgain(t *testing.T) {
 	var tries atomic.Int32
 	client := serve(t, func(w http.ResponseWriter, _ *http.Request) {

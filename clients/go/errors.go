@@ -5,6 +5,7 @@ type Refusal struct {
 	Word    string `json:"error"`
 	Message string `json:"message"`
 	// Reason is the cause of "catching_up" and "not_ready", such as "no_quorum" or "behind".
+	// "wrong_time" has the reason of an earlier try, if the slot has passed since that.
 	Reason string `json:"reason"`
 }
 

@@ -6,7 +6,7 @@
 
 **Cause.** Only the reach of peers decided whether to renew.
 
-**Fix.** A holder that hears a spare gives the lease up after 3 s in which a guard file takes no writes, etcd refuses its credentials, or its slot or set is not its peers'. It takes a lease that stays free again.
+**Fix.** A holder that hears a spare gives the lease up after 3 s in which a guard file takes no writes, etcd refuses its credentials, or its slot or set is not its peers' (C196). It takes a lease that stays free again.
 
 **Test.** `test_a_spare_takes_over_from_…` in `tests/regressions/signing/test_yielding.py`, and that of `guards/yielding.rs`.
 

@@ -30,6 +30,7 @@ class Refused(Exception):
     """The node said no. `error` is a word for programs, such as "invalid" or "out_of_turn".
 
     `reason` is the cause of "catching_up" and "not_ready", such as "no_quorum" or "behind".
+    "wrong_time" has the reason of an earlier try, if the slot has passed since that.
     """
 
     def __init__(self, status: int, error: str, message: str, reason: str | None = None) -> None:
@@ -63,11 +64,17 @@ def is_transient(error: Exception) -> bool:
 
 def insist(patience_s: float, attempt: Callable[[], T]) -> T:
     """Repeats `attempt` after each transient failure, for so long from the first."""
-    deadline = None
+    deadline, cause = None, None
     while True:
         try:
             return attempt()
         except Exception as error:
+            if isinstance(error, Refused) and error.reason:
+                cause = error
+            elif isinstance(error, Refused) and error.error == "wrong_time" and cause:
+                # The slot has passed during the tries, so what held them up has cost the turn.
+                error.reason = cause.reason
+                error.message = f"the slot has passed while the node refused it: {cause}"
             deadline = deadline or time.monotonic() + patience_s
             if not is_transient(error) or time.monotonic() >= deadline:
                 raise

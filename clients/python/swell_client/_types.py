@@ -126,6 +126,7 @@ class SigningStatus(TypedDict):
     guard: str
     role: str
     needs_promotion: bool
+    hears_active: bool
     guard_fault: str | None
     guard_floor: int | None
     second_guard_file: str | None

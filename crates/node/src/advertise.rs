@@ -37,7 +37,7 @@ pub fn check(addresses: &[String]) -> Result<(), BadAdvertisement> {
     Ok(())
 }
 
-/// What one `host:port` stands for in a record: for a name, its lowest address of each family. It may block.
+/// What one `host:port` stands for in a record: for a name, its addresses in ascending order. It may block.
 pub fn resolve(address: &str) -> Vec<SocketAddr> {
     if let Ok(address) = address.parse() {
         return vec![address];
@@ -47,13 +47,37 @@ pub fn resolve(address: &str) -> Vec<SocketAddr> {
     let found = address.to_socket_addrs().into_iter().flatten();
     let mut found = Vec::from_iter(found.filter(|&it| Scope::of(it).is_some_and(is_usable)));
     found.sort();
-    found.dedup_by_key(|it| it.is_ipv4());
+    found.dedup();
     found
+}
+
+/// The addresses of a record, from those that each entry of `advertise` [stands for](resolve). An entry's lowest address
+/// of each family comes before the further addresses of any, so that one name cannot crowd out the others.
+pub(crate) fn choose<'a>(
+    entries: impl Iterator<Item = &'a [SocketAddr]> + Clone,
+) -> Vec<SocketAddr> {
+    let of_families = |all: &'a [SocketAddr]| all.chunk_by(|a, b| a.is_ipv4() == b.is_ipv4());
+    let lowest = entries.clone().flat_map(of_families).map(|family| &family[0]);
+    let mut chosen = Vec::new();
+    for &address in lowest.chain(entries.flatten()) {
+        if chosen.len() < MAX_ADDRESSES && !chosen.contains(&address) {
+            chosen.push(address);
+        }
+    }
+    chosen
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_names_further_addresses_fill_the_room_that_the_entries_leave() {
+        let list = |text: &str| Vec::from_iter(text.split(' ').map(|it| it.parse().unwrap()));
+        let entries = [list("1.0.0.1:9 1.0.0.2:9 1.0.0.3:9 [2001:db8::1]:9"), list("2.0.0.1:9")];
+        let chosen = choose(entries.iter().map(Vec::as_slice));
+        assert_eq!(chosen, list("1.0.0.1:9 [2001:db8::1]:9 2.0.0.1:9 1.0.0.2:9"));
+    }
 
     #[test]
     fn what_no_peer_would_dial_is_refused() {

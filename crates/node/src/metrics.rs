@@ -2,6 +2,8 @@
 //!
 //! Every value of every label is there from the start, so that the first event counts as an increase.
 
+use std::collections::BTreeSet;
+
 use prometheus::core::Collector;
 use prometheus::{
     Gauge, Histogram, HistogramOpts, IntCounter, IntCounterVec, IntGaugeVec, Opts, Registry,
@@ -21,6 +23,9 @@ const DELIVERY_BUCKETS_S: [f64; 14] =
 const BLOCK_EVENTS: [&str; 6] =
     ["announced", "available", "invalid", "missing", "published", "dispersed"];
 
+/// So many blocks of each kind are remembered: more than can be published again, or be on their way at once.
+const MAX_REMEMBERED: usize = 1024;
+
 const WELL_FORMED: &str = "metrics have valid names, each its own";
 
 /// The metrics that are counted as things happen. Clones share their counts.
@@ -29,6 +34,10 @@ pub struct Metrics {
     delivery_seconds: Histogram,
     blocks: IntCounterVec,
     calendar: Calendar,
+    /// The blocks that were live when they were announced, and have yet to come.
+    awaited: BTreeSet<BlockId>,
+    /// This node's blocks that have been counted as dispersed. Each publish of the same bytes reports that again.
+    dispersed: BTreeSet<BlockId>,
 }
 
 impl Metrics {
@@ -41,25 +50,32 @@ impl Metrics {
             delivery_seconds: Histogram::with_opts(delivery).expect(WELL_FORMED),
             blocks: family("blocks", "Blocks, by what became of them here", "event", counts),
             calendar,
+            awaited: BTreeSet::new(),
+            dispersed: BTreeSet::new(),
         }
     }
 
     /// Counts something that happened during `slot`.
-    pub fn observe(&self, slot: Slot, news: &News) {
-        // An older block was fetched, not delivered, and its time means nothing.
+    pub fn observe(&mut self, slot: Slot, news: &News) {
+        // A block that was announced later was fetched, not delivered, and its time means nothing.
         let is_live = |block: &BlockId| block.slot >= *self.calendar.live(slot).start();
         let event = match news {
-            News::Announced(..) => "announced",
+            News::Announced(header, _) => {
+                if is_live(&header.id()) {
+                    remember(&mut self.awaited, header.id());
+                }
+                "announced"
+            }
             News::Available(_, timing) if timing.verdict.is_zero() => "published",
             News::Available(block, timing) => {
-                if is_live(block) {
+                if self.awaited.remove(block) || is_live(block) {
                     self.delivery_seconds.observe(timing.verdict.as_secs_f64());
                 }
                 "available"
             }
             News::Invalid(_) | News::Verdict(_, false) => "invalid",
             News::Missing(_) => "missing",
-            News::Dispersed(_) => "dispersed",
+            News::Dispersed(it) if remember(&mut self.dispersed, it.header.id()) => "dispersed",
             _ => return,
         };
         self.blocks.with_label_values(&[event]).inc();
@@ -97,6 +113,14 @@ impl Metrics {
         add(Box::new(prometheus::process_collector::ProcessCollector::for_self()));
         TextEncoder::new().encode_to_string(&registry.gather()).expect(WELL_FORMED)
     }
+}
+
+/// Adds a block, and says whether it is new.
+fn remember(blocks: &mut BTreeSet<BlockId>, block: BlockId) -> bool {
+    if blocks.len() >= MAX_REMEMBERED && !blocks.contains(&block) {
+        blocks.pop_first();
+    }
+    blocks.insert(block)
 }
 
 fn options(name: &str, help: &str) -> Opts {

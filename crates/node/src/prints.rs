@@ -75,7 +75,7 @@ pub enum Mismatch {
     Conflict(Slot),
     /// Only the node has one. That is as it should be if a chain gives the node its sets.
     #[error(
-        "the node was given an epoch at slot {0} that the roster lacks; unless its chain gave it, \
+        "the node was given an epoch at slot {0} that the roster lacks; unless its chain or its upstreams gave it, \
          stop it, delete {0}.epoch from its data directory, and start it"
     )]
     Extra(Slot),

@@ -65,9 +65,13 @@ impl<'a> Knowledge<'a> {
         // Blocks that are certified beyond a cut have shares that this node does not hold. A follower does not hear of them.
         let is_cut_off =
             self.custody.view().is_partitioned && (self.is_follower || !quorum::is_own(members));
+        // Its key loses turns until an operator acts, so no reason that asks for patience may hide this one.
+        let unpromoted = Hindrance::AwaitsPromotion;
+        let is_unpromoted = self.signer.hindrance(self.now, members) == Some(unpromoted);
         let symptom = first([
             (custodian.is_paused(self.now), Reason::Paused),
             (is_cut_off, Reason::NoQuorum),
+            (is_unpromoted, Reason::Signing(unpromoted)),
             (!self.is_caught_up(), Reason::ReadingLists),
             (custody.refilling && custody.to_fetch == 0, Reason::ReadingLists),
             (custody.refilling, Reason::Refilling),

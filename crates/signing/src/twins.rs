@@ -39,6 +39,8 @@ pub(crate) struct Twins {
     process: ProcessId,
     /// See [`Presence::released`].
     pub released: Option<(ProcessId, Taken)>,
+    /// The rank of the twin to which this process has last yielded.
+    pub winner: Option<Rank>,
     /// See [`Moment::phase`].
     phase: u64,
     /// The last beacon that each peer has passed on.

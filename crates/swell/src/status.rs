@@ -23,7 +23,7 @@ pub struct Args {
     /// List every peer, with its address, build and features
     #[arg(long)]
     peers: bool,
-    /// Wait this long for the validator to be up and ready, and fail if it is not
+    /// Wait this long for the validator to be ready, or to stand by for an active twin, and fail if it does not
     #[arg(long, value_name = "SECONDS")]
     wait_ready: Option<u32>,
     #[command(flatten)]
@@ -58,12 +58,17 @@ fn await_ready(client: &Client, patience: Duration) -> Result<Status> {
     let start = Instant::now();
     loop {
         match client.status_within(patience.saturating_sub(start.elapsed())) {
-            Ok(status) if status.swarm.ready => return Ok(status),
+            Ok(status) if status.swarm.ready || is_sound_spare(&status) => return Ok(status),
             _ if start.elapsed() < patience => std::thread::sleep(READY_POLL),
             Ok(status) => bail!("the validator is running but not ready: {}", cause(&status)),
             Err(error) => return Err(error),
         }
     }
+}
+
+/// A restarted node whose spare has taken over stands by, and will not become ready.
+fn is_sound_spare(Status { signing, .. }: &Status) -> bool {
+    signing.hears_active && signing.guard_fault.is_none()
 }
 
 /// Why a node is not ready. One of an earlier release does not say.

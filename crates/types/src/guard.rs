@@ -60,7 +60,7 @@ wire_struct! {
     }
 }
 
-/// Something that the shared guard or the operator has said.
+/// Something that the shared guard, the operator or the driver has said.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum GuardNews {
     /// The state of the lease. It may be repeated.
@@ -69,6 +69,8 @@ pub enum GuardNews {
     Enrolled(Enrolment),
     /// The operator says that no other process runs with this key. It has no effect with a shared guard.
     Promote,
+    /// This process cannot sign, and should hand the key to a spare that stands by. With a shared guard, the lease does that.
+    Yield,
 }
 
 /// What a process is to its key.

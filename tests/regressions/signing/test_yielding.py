@@ -8,12 +8,15 @@ from regressions.signing.guarded import guarded, seconds_until_certified, signin
 from regressions.signing.twins import (
     BY_CLOCK,
     begin,
+    either_guard,
+    race,
     signs_soon,
     start_spare,
     take_over,
     wait_standby,
 )
-from rig import Fault, block, happens, require
+from regressions.steps import change_roster
+from rig import Fault, background, block, happens, require
 
 
 @pytest.mark.bug("C189")
@@ -53,3 +56,37 @@ def test_a_spare_takes_over_after_its_key_has_left_etcd(network, trigger):
     has_signed = signs_soon(spare, 35)
     print(signing(spare), spare.metric("swell_spare_needs_promotion"))
     assert has_signed, spare.readiness()
+
+
+@pytest.mark.bug("C196")
+@either_guard
+def test_the_key_goes_back_from_a_spare_that_lacks_an_epoch(network, guard):
+    net = begin(network(4, "--slot-ms", 500, "--schedule", 0), guard)
+    active, spare = net[0], net.add_spare(net[0])
+    own_roster = spare.home / "own-roster.toml"
+    own_roster.write_text(net.roster.path.read_text())
+    spare.configure(roster=str(own_roster))
+    wait_standby(spare.start())
+    first = net.slot() + 8
+    change_roster(net, "--at-slot", first, reloaded=net[:4])
+    net.wait_for_slot(first + 4)
+    active.restart()
+    assert signs_soon(active, 25), (active.readiness(), spare.readiness())
+    require("leaves its key" in spare.log(), "the spare has never had the key")
+    assert race([active, spare], 3) == {active}
+
+
+@pytest.mark.bug("C189")
+@pytest.mark.second_signature
+@either_guard
+def test_a_key_goes_to_and_from_a_host_whose_guard_file_fails(network, guard):
+    """Both hosts are offered every slot meanwhile."""
+    net = begin(network(4, "--slot-ms", 500, "--schedule", 0), guard)
+    active, spare = net[0], start_spare(net[0])
+    racing = background(race, [active, spare], 14)
+    time.sleep(1)
+    active.disk.fail(Fault.DEAD, file="guard")
+    assert racing.result() == {active, spare}
+    active.disk.mend()
+    spare.stop()
+    assert signs_soon(active, 15)

@@ -121,13 +121,7 @@ impl Locator {
     }
 
     fn own_addresses(&self) -> Vec<SocketAddr> {
-        let mut distinct = Vec::new();
-        for &address in self.advertised.iter().flat_map(|(_, addresses)| addresses) {
-            if !distinct.contains(&address) {
-                distinct.push(address);
-            }
-        }
-        distinct
+        advertise::choose(self.advertised.iter().map(|(_, addresses)| addresses.as_slice()))
     }
 }
 

@@ -256,6 +256,7 @@ impl Driver {
         self.disk.reserve_ahead(self.now.time, self.engine.swarm(), &self.guards);
         self.guards.warn_of_spare(self.swarm());
         self.guards.files.log_fault();
+        self.tend_yielding();
         if self.disk.reserver.is_watching() {
             pause = pause.min(crate::reserver::POLL_GAP / 2);
         }

@@ -31,6 +31,7 @@ pub struct Guards {
     pub shared: Option<SharedLink>,
     /// True while the log has said that this spare will not take over by itself.
     has_warned: AtomicBool,
+    yielding: Mutex<yielding::Yielding>,
 }
 
 impl Guards {

@@ -158,7 +158,7 @@ impl GuardSettings {
         };
         let start = |guard| SharedLink::start(guard, files.recorded(store), store, mailer);
         let shared = shared.map(start).transpose()?;
-        Ok(Guards { kind, files, shared, has_warned: false.into() })
+        Ok(Guards { kind, files, shared, has_warned: false.into(), yielding: Default::default() })
     }
 }
 

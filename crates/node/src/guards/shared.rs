@@ -15,14 +15,13 @@ use swell_guard::{
     GuardFault, GuardId, GuardPoll, GuardRefusal, GuardState, LastSigned, SharedGuard, SlotClaim,
 };
 use swell_protocol::wire::Field;
-use swell_protocol::{Enrolment, GuardLease, GuardNews, Input, Reason, Slot, Time};
+use swell_protocol::{Enrolment, GuardLease, GuardNews, Input, Slot, Time};
 use swell_store::Store;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::locked;
-use super::yielding::Yielding;
 use crate::driver::Driver;
 use crate::driver::inbox::Mailer;
 use crate::error::Error;
@@ -265,7 +264,6 @@ impl Inner {
 
     /// Polls the guard and tells the protocol, until the node stops.
     async fn watch(&self, mailer: &Mailer) {
-        let mut yielding = Yielding::default();
         while let Some(look) = mailer.ask(Look::at).await {
             let last_signed = {
                 let mut memory = self.memory();
@@ -273,20 +271,13 @@ impl Inner {
                 memory.horizon = look.is_slot_known.then_some(look.last_live);
                 memory.last_signed(self.guard.id(), look.last_live)
             };
-            let wants_lease = look.wants_lease && !yielding.abstains(Instant::now());
+            if look.abstains {
+                timeout(PATIENCE, self.guard.release()).await.ok();
+            }
+            let wants_lease = look.wants_lease && !look.abstains;
             let state = timeout(PATIENCE, self.guard.poll(GuardPoll { wants_lease, last_signed }));
             let state = state.await.unwrap_or_else(|_| Err(no_answer()));
             self.report(&state, mailer);
-            let is_holder = state.is_ok_and(|it| it.lease.is_some());
-            // The twin may have other credentials. The guard's other faults stop it too.
-            let is_denied = matches!(self.fault(), Some(GuardFault::Denied(_)));
-            let is_unfit = is_holder && look.hears_spare && (look.cannot_sign || is_denied);
-            if yielding.is_due(Instant::now(), is_unfit) {
-                tracing::warn!(
-                    "this node cannot sign, and leaves its key to the spare; see swell status"
-                );
-                timeout(PATIENCE, self.guard.release()).await.ok();
-            }
             sleep(POLL_GAP).await;
         }
     }
@@ -351,9 +342,8 @@ impl Inner {
 /// What a poll needs to know of the node.
 struct Look {
     wants_lease: bool,
-    hears_spare: bool,
-    /// True if something on this host stops every signature.
-    cannot_sign: bool,
+    /// True while this process leaves the lease to a spare.
+    abstains: bool,
     last_signed: Option<Slot>,
     last_live: Slot,
     is_slot_known: bool,
@@ -361,18 +351,10 @@ struct Look {
 
 impl Look {
     fn at(driver: &mut Driver) -> Self {
-        use Reason::{Ahead, Behind, LacksSet, Outvoted, SetDisputed, SetEnded};
-        let hears_spare = driver.swarm().hears_spare();
-        let is_out_of_step = hears_spare
-            && matches!(
-                driver.readiness(),
-                Err(Ahead | Behind | LacksSet | Outvoted | SetDisputed | SetEnded)
-            );
         let (swarm, members) = (driver.swarm(), driver.swarm().live().members());
         Self {
             wants_lease: swarm.wants_lease(),
-            hears_spare,
-            cannot_sign: is_out_of_step || driver.guards.files.is_failing(),
+            abstains: locked(&driver.guards.yielding).abstains(driver.now.real),
             last_signed: swarm.last_signed(),
             last_live: *members.live_slots().end(),
             is_slot_known: members.follows_clock() || members.time_into_slot(Time::NEVER).is_some(),

@@ -15,6 +15,9 @@ pub struct SigningStatus {
     pub role: Role,
     /// True for a spare that will not take over after a crash until it is promoted.
     pub needs_promotion: bool,
+    /// True for a spare that hears an active node with the right to sign.
+    #[serde(default)]
+    pub hears_active: bool,
     /// Why the shared guard or the second guard file cannot be used, so that the node skips its turns.
     pub guard_fault: Option<String>,
     /// The shared guard refuses all lower slots.
@@ -63,6 +66,7 @@ impl Guards {
                 SigningRole::Spare => Role::Spare,
             },
             needs_promotion: self.needs_promotion(swarm),
+            hears_active: swarm.hears_holder(),
             guard_fault: self.fault().map(|fault| fault.to_string()).or_else(|| self.files.fault()),
             guard_floor: self.shared.as_ref().map(|it| it.floor()),
             second_guard_file: self.files.second_path().map(|it| it.display().to_string()),

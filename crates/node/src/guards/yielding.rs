@@ -1,11 +1,15 @@
-//! When a process that cannot sign gives its shared guard's lease to a twin.
+//! When a process that cannot sign leaves its key to a spare.
 //!
-//! The lease chooses the process that has the key's links. One whose guard file or validator set stops every signature would keep
-//! a sound spare from them. It cannot know that the spare is sound, so it only lets go, and takes a lease that stays free again.
+//! One process of a key has the links. If its guard file or its validator set stops every signature, it would keep a sound spare
+//! from them. So it gives up its shared guard's lease, or without such a guard hands the key over as a clean stop does.
+//! It cannot know that the spare is sound. A spare that is not gives the key back in the same way.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use tokio::time::Instant;
+use swell_guard::GuardFault;
+use swell_protocol::{GuardNews, Input, Reason};
+
+use crate::driver::Driver;
 
 /// A fault must last this long. A process that has just taken over needs a moment to get into step.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -21,9 +25,8 @@ pub struct Yielding {
 }
 
 impl Yielding {
-    /// Says whether to give the lease up now. It is asked after each poll. A process `is_unfit` if it has the lease, cannot
-    /// sign, and hears a twin stand by.
-    pub fn is_due(&mut self, now: Instant, is_unfit: bool) -> bool {
+    /// Says whether to yield now. A process `is_unfit` if it cannot sign, and hears a twin stand by.
+    fn is_due(&mut self, now: Instant, is_unfit: bool) -> bool {
         self.unfit_since = is_unfit.then(|| self.unfit_since.unwrap_or(now));
         let is_due = self.unfit_since.is_some_and(|since| now - since >= PATIENCE)
             && self.yielded_at.is_none_or(|at| now - at >= REST);
@@ -33,9 +36,32 @@ impl Yielding {
         is_due
     }
 
-    /// True while the lease is left to the twin.
+    /// True while a shared guard's lease is left to the twin.
     pub fn abstains(&self, now: Instant) -> bool {
         self.yielded_at.is_some_and(|at| now - at < ABSTENTION)
+    }
+}
+
+impl Driver {
+    /// Leaves the key to a spare, if that is due.
+    pub fn tend_yielding(&mut self) {
+        let is_unfit = self.swarm().hears_spare() && self.cannot_sign();
+        if super::locked(&self.guards.yielding).is_due(self.now.real, is_unfit) {
+            tracing::warn!(
+                "this node cannot sign, and leaves its key to the spare; see swell status"
+            );
+            self.handle(Input::Guard(GuardNews::Yield));
+        }
+    }
+
+    /// True if something stops every signature here, and may not stop a twin's.
+    fn cannot_sign(&mut self) -> bool {
+        use Reason::{Ahead, Behind, LacksSet, Outvoted, SetDisputed, SetEnded};
+        matches!(
+            self.readiness(),
+            Err(Ahead | Behind | LacksSet | Outvoted | SetDisputed | SetEnded)
+        ) || self.guards.files.is_failing()
+            || matches!(self.guards.fault(), Some(GuardFault::Denied(_)))
     }
 }
 

@@ -1,8 +1,8 @@
 //! What a node knows of its sentries: where they are, which answer, and which of their ports it may use.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
@@ -54,6 +54,27 @@ struct Peer {
     refusal: Option<&'static str>,
     /// What is to be sent to it at once.
     outbox: Vec<Message>,
+    /// True if its address did not answer at the last look-up of its name either.
+    was_silent: bool,
+}
+
+impl Peer {
+    /// Takes the addresses of its name, of which IPv4's come first. It leaves one that has been silent at two look-ups.
+    fn choose_address(&mut self, found: &BTreeSet<SocketAddr>) {
+        let kept = self.address.filter(|it| found.contains(it));
+        let is_dead = !self.answers && self.was_silent;
+        let next = kept.and_then(|kept| found.iter().find(|&&it| it > kept)).or(found.first());
+        self.was_silent = !self.answers && !is_dead && kept.is_some();
+        self.address = kept.filter(|_| !is_dead).or(next.copied()).or(self.address);
+    }
+}
+
+/// False if this host could not send to the address, as with IPv4 on a host that has only IPv6. It sends nothing.
+fn has_route(address: SocketAddr) -> bool {
+    let any: IpAddr =
+        if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    let outcome = UdpSocket::bind((any, 0)).and_then(|socket| socket.connect(address));
+    !outcome.is_err_and(|error| error.kind() == io::ErrorKind::NetworkUnreachable)
 }
 
 struct State {
@@ -91,9 +112,10 @@ impl Sentries {
             while weak.strong_count() > 0 {
                 for (nth, name) in names.iter().enumerate() {
                     let found = name.to_socket_addrs().into_iter().flatten().map(canonical);
-                    let found = found.filter(|it| has_ipv6 || it.is_ipv4()).min();
-                    if let Some(this) = weak.upgrade().filter(|_| found.is_some()) {
-                        this.state().sentries[nth].address = found;
+                    let found = found.filter(|&it| (has_ipv6 || it.is_ipv4()) && has_route(it));
+                    let found = BTreeSet::from_iter(found);
+                    if let Some(this) = weak.upgrade() {
+                        this.state().sentries[nth].choose_address(&found);
                     }
                 }
                 std::thread::sleep(REFRESH);
@@ -249,4 +271,23 @@ impl Sentries {
 
 fn canonical(address: SocketAddr) -> SocketAddr {
     SocketAddr::new(address.ip().to_canonical(), address.port())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_is_used_by_the_address_that_answers() {
+        let [four, six] = ["192.0.2.1:9", "[2001:db8::1]:9"].map(|it| it.parse().unwrap());
+        let mut sentry = Peer::default();
+        let mut look_up = |answers, found: &[SocketAddr]| {
+            sentry.answers = answers;
+            sentry.choose_address(&found.iter().copied().collect());
+            sentry.address.unwrap()
+        };
+        let chosen = [false, false, false, true, false, true].map(|it| look_up(it, &[six, four]));
+        assert_eq!(chosen, [four, four, six, six, six, six]);
+        assert_eq!([look_up(true, &[]), look_up(true, &[four])], [six, four]);
+    }
 }

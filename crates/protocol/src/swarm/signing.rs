@@ -20,6 +20,11 @@ impl Swarm {
         self.signer.last_signed(self.live.members())
     }
 
+    /// True while this process stands by for a twin that has the key.
+    pub fn hears_holder(&self) -> bool {
+        self.signer.hears_holder(self.now)
+    }
+
     /// True while a twin is heard to stand by, and so could take over.
     pub fn hears_spare(&self) -> bool {
         self.signer.hears_spare(self.now)

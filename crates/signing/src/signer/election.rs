@@ -2,8 +2,8 @@
 
 use rand::Rng;
 use swell_types::wire::List;
-use swell_types::wire::grants::{Intent, Past, Role, Ticket};
-use swell_types::wire::signing::{Beacon, Presence, Rank, Service};
+use swell_types::wire::grants::{Intent, Past, Release, Role, Ticket};
+use swell_types::wire::signing::{Beacon, Presence, Rank, Service, Signing};
 use swell_types::{GuardMode, Membership, PeerId, Time};
 
 use super::{Signer, State, cx};
@@ -92,6 +92,7 @@ impl Signer {
             self.claimant.succeed(self.rng.random());
         }
         self.grants.forfeit();
+        self.twins.winner = Some(winner);
         self.witness.on_replaceable(now);
         let State::Standby { until } = &mut self.state else {
             self.state = State::Standby { until: end };
@@ -108,6 +109,32 @@ impl Signer {
         {
             self.claimant.role = Role::Spare { ticket: self.rng.random(), successor: None };
         }
+    }
+
+    /// Gives the key to a spare that stands by, as a clean stop does, and becomes that process's spare.
+    pub(super) fn hand_over(&mut self, now: Time, members: &Membership) {
+        let may_yield = self.config.guard_mode == GuardMode::Peers
+            && self.claimant.intent() != Intent::None
+            && self.inquiry(now).is_some();
+        let Some(ticket) = self.twins.waiting_spare(now).filter(|_| may_yield) else { return };
+        let (past, successor) = (self.legacy(members).0, Some(ticket));
+        let release = Release::sign(&self.config.chain, &self.config.key, past, successor);
+        let cx = cx!(self, now, members);
+        for &peer in cx.linked {
+            cx.send(peer, Signing::Release { release: release.clone() });
+        }
+        self.stand_by(now, members, now + STANDBY, Rank::Spare);
+        self.claimant.role = Role::Spare { ticket: self.rng.random(), successor };
+        for (peer, echo) in self.twins.relays() {
+            self.send_beacon(peer, Presence { echo: Some(echo), ..self.presence(now, members) });
+        }
+        self.update_authority(now, members);
+        self.witness.grantor.save(cx!(self, now, members));
+    }
+
+    /// True while this process stands by for a twin that has the key.
+    pub fn hears_holder(&self, now: Time) -> bool {
+        self.is_standby(now) && self.twins.winner >= Some(Rank::Active)
     }
 
     /// True while a twin is heard to stand by.

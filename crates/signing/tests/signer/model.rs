@@ -58,6 +58,8 @@ pub enum Action {
     Duplicate,
     /// The process stops cleanly.
     Stop(usize),
+    /// The process finds that it cannot sign, and goes on running.
+    Yield(usize),
     Promote(usize),
     /// The host loses or regains its way to the shared guard.
     Unplug(usize),
@@ -244,6 +246,7 @@ impl State {
             Pause(index) | Freeze(index) | Cut(index) | Stop(index) | Promote(index) => {
                 self.is(index, Health::Well)
             }
+            Yield(index) => self.runs(index),
             Mend(index) => !self.is(index, Health::Well) && !self.is(index, Health::Dead),
         }
     }
@@ -293,6 +296,7 @@ impl State {
                 self.processes[index].must_wait = false;
                 self.tell_guard(index, GuardNews::Promote);
             }
+            Yield(index) => self.tell_guard(index, GuardNews::Yield),
             Unplug(index) => self.register.toggle(index),
             // A wall clock that the model moves at will would hide a freeze, or fake one.
             Freeze(index) if !self.processes[index].node.config.slots_follow_clock => {

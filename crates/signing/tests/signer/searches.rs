@@ -124,6 +124,13 @@ fn handovers_and_promotions() {
 }
 
 #[test]
+fn handovers_by_hosts_that_go_on_running() {
+    let actions = &[Ticks(16), LONG, Sign, Yield(0), Yield(4), Start(0), Cut(0), Mend(0)];
+    check(&[Start(4), Ticks(32)], actions, 3);
+    check(&[Start(4), Ticks(32), Sign, Yield(0), Ticks(16)], actions, 3);
+}
+
+#[test]
 fn clones_and_frozen_machines() {
     let actions = &[Ticks(4), LONG, Sign, Advance, Duplicate, Start(4), Cut(0), Freeze(0), Mend(0)];
     check(&[], actions, 3);

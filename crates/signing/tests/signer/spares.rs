@@ -120,6 +120,18 @@ fn a_clean_stop_hands_the_key_over_and_leaves_a_spare_behind() {
 }
 
 #[test]
+fn a_process_that_yields_signs_nothing_more_and_leaves_its_spare_the_unsigned_slots() {
+    let (mut net, mut spare) = pair(4, 4, false);
+    net.nodes[0].begin_signing(net.now, 10);
+    net.nodes[0].tell_guard(net.now, GuardNews::Yield);
+    net.run(0.25);
+    assert_eq!([net.signs(10), net.signs(11)], [false, false]);
+    meet(&mut spare, &mut net.nodes[0], net.now);
+    displace(&mut net, spare, 1..4);
+    assert_eq!([net.signs(10), net.signs(11)], [false, true]);
+}
+
+#[test]
 fn an_old_handover_does_not_promote_a_disk_that_is_a_spare_again() {
     let (mut net, mut spare) = pair(4, 4, false);
     net.stop_beside(0, &mut spare);

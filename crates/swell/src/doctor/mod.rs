@@ -171,6 +171,8 @@ fn examine(findings: &mut Findings, config: &ConfigFile) {
         );
         match merged.unwrap_or(Ok(())).and(compared.unwrap_or(Ok(()))) {
             Ok(()) => {}
+            // Its upstreams give it the sets, so it needs only the first roster.
+            Err(Mismatch::Extra(_)) if config.trust_upstreams == Some(true) => {}
             Err(extra @ Mismatch::Extra(_)) => findings.error(Level::Warn, "roster", extra),
             Err(mismatch) => findings.error(Level::Fail, "roster", mismatch),
         }
