@@ -81,6 +81,10 @@ libfuzzer_sys::fuzz_target!(|input: (bool, Vec<Step>)| {
                     let description = ([0; 32], vec![0; 5000].into());
                     tips.handle(now, &members, Input::Described(slot, Some(description)));
                 }
+                Order::Driver(Output::LookUp(slot)) => {
+                    let found = (0, [1; 32], vec![0; 5000].into());
+                    tips.handle(now, &members, Input::LookedUp(slot, Some(found)));
+                }
                 Order::Driver(output) => assert!(is_alone, "one liar has decided {output:?}"),
             }
         }

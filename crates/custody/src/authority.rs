@@ -17,8 +17,8 @@ pub enum Support {
     TooLittle,
     /// They may all lie, but this node can hear no more: it is a follower, or its own stake completes the third.
     Likely,
-    /// They are those on whom this node must rely: all of a follower's upstreams, or over two thirds of the
-    /// others beside a node that has most of the stake.
+    /// They are those on whom this node must rely: all of a follower's upstreams, or most if it trusts them, or over
+    /// two thirds of the others beside a node that has most of the stake.
     ReliedOn,
     IncludesHonest,
 }
@@ -156,9 +156,14 @@ impl Upstreams {
 }
 
 impl Authority for Upstreams {
-    /// The one honest upstream may be the one that is down, so any lister has the block kept.
+    /// The one honest upstream may be the one that is down, so any lister has the block kept. A follower that would
+    /// take a slot's proposer from most of its upstreams also takes their word for a header.
     fn support(&self, cx: &Env, listers: Listers, _: bool) -> Support {
-        if Self::are_all(cx, listers.vouchers) { Support::ReliedOn } else { Support::Likely }
+        let are_most = 2 * listers.vouchers.len() as usize > cx.config.upstreams.len();
+        match Self::are_all(cx, listers.vouchers) || (cx.config.trusts_upstreams && are_most) {
+            true => Support::ReliedOn,
+            false => Support::Likely,
+        }
     }
 
     fn overrules(&self, cx: &Env, listers: Listers, objection: Dropped) -> bool {

@@ -82,6 +82,8 @@ pub enum DiskNews {
     Restored(Box<Restored>),
     /// Follows [`Restored`](Self::Restored): the retention under which each claim was saved, and the claim's age.
     Promised(Root, Vec<(ClaimKey, Promise, Duration)>),
+    /// Precedes [`Restored`](Self::Restored): the directory is an archive's, which keeps its blocks for so many heights.
+    Archived(u64),
     /// The roots that earlier processes have deleted, oldest first.
     Tombstones(Vec<Root>),
     /// The last [`DiskJob::Reached`] of an earlier process.

@@ -1,5 +1,6 @@
 //! The settings of a node that has yet to start.
 
+mod archive;
 mod checks;
 mod guard;
 mod start;
@@ -136,7 +137,7 @@ impl Builder {
             builder = builder.cache_bytes(u64::from(mb) * 1_000_000);
         }
         builder.config.trusts_upstreams = file.trust_upstreams.unwrap_or(false);
-        builder.config.keep_slots = file.keep_slots.unwrap_or(0);
+        builder.store.keep_slots = file.keep_slots;
         builder.items.compress = file.compress.unwrap_or(builder.items.compress);
         builder.coding_threads = file.coding_threads.unwrap_or(builder.coding_threads);
         builder.tick = file.tick_us.map_or(builder.tick, Duration::from_micros);
@@ -270,8 +271,10 @@ impl Builder {
 
     /// Has a follower keep, list and serve its blocks for so many slots, and keep those slots' validator sets.
     /// No peer is told, and any number will do. It keeps them for the network's retention in any case.
+    ///
+    /// The data directory remembers the number, so a start without this call deletes nothing. Only a lower number does.
     pub fn keep_slots(mut self, slots: u64) -> Self {
-        self.config.keep_slots = slots;
+        self.store.keep_slots = Some(slots);
         self
     }
 
@@ -371,7 +374,7 @@ impl Builder {
 
     fn terms(&self) -> Terms {
         let follower = self.following.upstreams.first().map(|_| self.config.key.public());
-        Terms { calendar: self.config.calendar(), follower, keep_slots: self.config.keep_slots }
+        Terms { calendar: self.config.calendar(), follower }
     }
 
     fn given_slot(&self) -> Slot {

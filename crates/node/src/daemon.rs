@@ -112,7 +112,7 @@ pub fn run(
 ) -> Result<(), StartError> {
     let Daemon { runtime, mut terminate, mut interrupt, mut hangup, version } = daemon;
     // Every segment stays open, and a follower that keeps more slots may have any number.
-    raise_descriptor_limit(config.keep_slots.map_or(WANTED_DESCRIPTORS, |_| u64::MAX));
+    raise_descriptor_limit(if config.upstreams.is_empty() { WANTED_DESCRIPTORS } else { u64::MAX });
     let token = config::read_token(&config.token_file)?;
     let (read_only_token, tls) = (config.read_only_token()?, config.tls()?);
     let mut api = Server::bind(config.api, &token)?;

@@ -50,7 +50,7 @@ pub enum Error {
     /// A follower with [`keep_slots`](crate::Builder::keep_slots) has blocks that no peer would take over.
     #[error(
         "this node is an archive, and no peer takes over its old blocks; copy its data directory \
-         while it is stopped, or start it without keep_slots to give them up"
+         while it is stopped, or start it with keep_slots = 0 to give them up"
     )]
     ArchiveNotDrained,
     /// A list of items is wrong in itself.

@@ -96,6 +96,11 @@ pub enum BadFollowing {
     /// A validator was given a setting that only a follower has.
     #[error("{0} is for followers, and this node has no `upstreams`; remove it, or name some")]
     NoFollower(&'static str),
+    /// A validator was given an archive's directory, whose old blocks it would delete.
+    #[error(
+        "the data directory is an archive of {0} slots, and this node has no `upstreams`; name some, or give up its old blocks with `keep_slots = 0`"
+    )]
+    Archive(u64),
     /// Nobody can have this key.
     #[error("{0} is no Ed25519 key; check its digits")]
     NoKey(PublicKey),

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use swell_protocol::Slot;
-use swell_store::{Epochs, Kept, Marks, Store};
+use swell_store::{Epochs, Kept, Marks, NamedSlots, Store};
 
 use crate::validators::{EpochFile, ValidatorSet};
 
@@ -29,6 +29,7 @@ pub fn read(epochs: &Epochs, first_slot: Slot) -> Found {
 pub struct Listing {
     pub first_slots: Vec<Slot>,
     pub marks: Marks,
+    pub named: NamedSlots,
     /// Why that may not be all.
     pub trouble: Option<String>,
 }
@@ -43,6 +44,7 @@ impl Listing {
     fn fill(&mut self, store: &Store) -> io::Result<()> {
         self.first_slots = store.epochs().first_slots()?.into_iter().collect();
         self.marks = store.epochs().marks()?;
+        self.named = store.epochs().named()?;
         Ok(())
     }
 }
@@ -56,6 +58,8 @@ pub struct Save {
     /// Where the sets begin whose files must go.
     pub withdrawn: Vec<Slot>,
     pub marks: Marks,
+    /// At an archive, the slots whose sets are all among these and the disk's.
+    pub named: Option<NamedSlots>,
     /// Whether that completes the first merging of the directory with the builder's sets.
     pub merges: bool,
     /// Whether a call waits for it, which needs every set synced, in a spare file if need be.
@@ -82,6 +86,7 @@ impl Save {
                 epochs.refresh(slot, description)?;
             }
         }
+        self.named.iter().try_for_each(|named| epochs.set_named(named))?;
         if self.merges {
             epochs.mark(&Marks { are_merged: true, ..Marks::default() })
         } else {

@@ -19,6 +19,8 @@ use crate::tips::Tips;
 pub struct Faults {
     /// The slots whose validator set may be another than the one in use.
     pub lacked_slots: Vec<RangeInclusive<Slot>>,
+    /// The expired slots of an archive in which a set may have begun that is not in use.
+    pub unnamed_slots: Vec<RangeInclusive<Slot>>,
     /// True if two sets were given for the current slot.
     pub is_set_disputed: bool,
     /// True if the roster may have been cut short after this node's own entry.
@@ -122,8 +124,12 @@ impl<'a> Knowledge<'a> {
             (members.has_set_ended(members.slot()), Reason::SetEnded),
             (view.rosters.outvoted, Reason::Outvoted),
             (self.lacks_set(members.slot()), Reason::LacksSet),
+            // A follower would take the true headers of a missed set's slots for forged ones.
+            (self.is_follower && members.missed_sets().is_some(), Reason::LacksSet),
             (view.rosters.outvoted_on_settings, Reason::OtherSettings),
             (view.is_behind(members), Reason::Behind),
+            // A follower's sources push it only the blocks of its own live slots.
+            (self.is_follower && view.is_ahead, Reason::Ahead),
         ]);
         // Tips would mend these, so a follower that trusts its upstreams names their absence.
         let needs_tips = self.tips.lacks_tips(self.now, members)
@@ -192,6 +198,14 @@ impl<'a> Knowledge<'a> {
             || self.tips.first_lacked_set().is_some_and(|first| first <= slot)
             || members.is_in_unknown_set(slot)
             || (members.epoch_of(slot).is_some() && !members.has_set(slot))
+    }
+
+    /// True if the proposers of `slot` cannot be read off the set in use, since the slot may have had another.
+    pub fn may_lack_set(&self, slot: Slot) -> bool {
+        let has_last_slot =
+            || self.members().epoch_of(slot).is_some_and(|it| it.last_slot().is_some());
+        self.lacks_set(slot)
+            || (self.faults.unnamed_slots.iter().any(|it| it.contains(&slot)) && !has_last_slot())
     }
 
     /// Without a retained slot's set, a true header of that slot seems to be signed by the wrong key.

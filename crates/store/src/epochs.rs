@@ -17,6 +17,7 @@ use swell_protocol::Slot;
 use crate::disk::{Disk, read_if_there};
 use crate::frame::Seal;
 use crate::mutex::locked;
+use crate::named::NamedSlots;
 
 /// The spare file comes first, since it was written later.
 const SUFFIXES: [&str; 2] = [".spare.epoch", ".epoch"];
@@ -144,6 +145,18 @@ impl Epochs {
             withdrawn: sets(WITHDRAWN_SUFFIX).collect(),
             are_merged: names.iter().any(|name| name == MERGED),
         })
+    }
+
+    /// The slots whose sets peers have named to an archive.
+    pub fn named(&self) -> io::Result<NamedSlots> {
+        let _writing = locked(&self.synced);
+        Ok(NamedSlots::of_marks(&self.disk.list()?))
+    }
+
+    /// Replaces that record. The sets of those slots must have been [kept](Self::keep).
+    pub fn set_named(&self, named: &NamedSlots) -> io::Result<()> {
+        let _writing = locked(&self.synced);
+        named.write(&*self.disk)
     }
 
     /// Sees that the marks say this too, durably.

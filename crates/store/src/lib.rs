@@ -7,6 +7,7 @@
 //! | `epochs` | the validator sets given to the running node | synced before they are confirmed |
 //! | `witness` | where other validators have signed | synced before a segment is deleted |
 //! | `drain` | whether the node is draining | synced before it is answered |
+//! | `archive` | for how many slots a follower keeps its blocks | synced at the start |
 //! | `pins` | the records of other validators' pins | synced within about a second |
 //! | `feed` | the order in which blocks are given to readers | synced before a reader gets an entry |
 //! | `ages` | for how long each claim has been kept | never more than the truth |
@@ -24,6 +25,7 @@
 mod addresses;
 mod admitting;
 mod ages;
+mod archive;
 mod batch;
 mod custody;
 mod disk;
@@ -42,6 +44,7 @@ mod identity;
 mod index;
 mod manifest;
 mod mutex;
+mod named;
 mod options;
 mod pins;
 mod proposers;
@@ -51,17 +54,21 @@ mod rounds;
 mod slots;
 mod store;
 mod tombstones;
+mod turnover;
 mod usage;
 mod volume;
 mod witness;
 
 pub use addresses::known_addresses;
+pub use archive::kept_slots;
 pub use disk::{Directory, Disk, File, FileId, Lock, Stat};
 pub use epochs::{Epochs, Kept, Marks};
 pub use error::{Fault, OpenError};
 pub use feed::{BadCursor, Cursor, CursorError, FeedEntry, FeedFiles, FeedLog, FeedUpdate};
 pub use format::FORMAT_VERSION;
 pub use guard::{Guard, GuardError, GuardHistory, SecondGuard};
+pub use named::NamedSlots;
 pub use options::Options;
 pub use store::{Queue, Store, check, epochs, last_told};
+pub use turnover::turnover_bytes;
 pub use usage::Usage;

@@ -17,6 +17,8 @@ pub struct Options {
     pub run: u64,
     /// The slots of one height. With more than one, only [`Store::reserve`] may reserve a slot.
     pub rounds: u64,
+    /// The slots for which a follower keeps its blocks, if the operator has said so. Otherwise the directory's mark stands.
+    pub keep_slots: Option<u64>,
 }
 
 impl Default for Options {
@@ -27,6 +29,7 @@ impl Default for Options {
             retained_for: Duration::from_secs(600),
             run: RandomState::new().hash_one(()),
             rounds: 1,
+            keep_slots: None,
         }
     }
 }

@@ -111,6 +111,7 @@ impl Store {
             owner,
             lock: Mutex::default(),
         };
+        locked(&store.hints).archive.given = options.keep_slots;
         store.go_on_opening()?;
         store.migrate();
         store.custody.survey();

@@ -103,7 +103,7 @@ pub struct Settings {
     /// At a follower, take slots, proposers and validator sets from the upstreams, so that it needs no chain
     #[arg(long, env = "SWELL_TRUST_UPSTREAMS", value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
     trust_upstreams: Option<bool>,
-    /// At a follower, keep and serve blocks for so many slots, if that is more than the network retains
+    /// At a follower, keep and serve blocks for so many slots, if that is more than the network retains. The data directory remembers it
     #[arg(long, env = "SWELL_KEEP_SLOTS", value_name = "N")]
     keep_slots: Option<u64>,
     /// Serve the followers with these keys

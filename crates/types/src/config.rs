@@ -154,11 +154,6 @@ impl Config {
         self.retained_slots.is_none().then_some(RETAINED_FOR)
     }
 
-    /// The heights for which this node keeps its blocks beyond the retention.
-    pub fn extra_heights(&self) -> u64 {
-        self.keep_slots.saturating_sub(self.calendar().retained())
-    }
-
     /// What measures the distance between slots.
     pub fn calendar(&self) -> Calendar {
         let retained = Self::retention(self.slot_duration, self.retained_slots);

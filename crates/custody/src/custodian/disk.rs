@@ -16,6 +16,7 @@ impl Custodian {
         let Self { holdings, pins, repairer, .. } = self;
         match news {
             DiskNews::Restored(restored) => self.on_restored(cx, *restored),
+            DiskNews::Archived(heights) => holdings.ledger.retention.archive.raise(heights),
             DiskNews::Tombstones(roots) => {
                 for root in roots {
                     let known = holdings.ledger.tombstones.get(root);

@@ -47,7 +47,7 @@ pub struct Custodian {
 impl Custodian {
     pub(crate) fn new(config: &Config, members: &Membership, now: Time) -> Self {
         Self {
-            holdings: Holdings::new(config, members),
+            holdings: Holdings::new(config, members, now),
             headers: Headers::default(),
             expiry: Expiry::new(config, members, now),
             pins: Pins::new(config, now),

@@ -117,6 +117,20 @@ impl Custodian {
         self.holdings.ledger.is_archive()
     }
 
+    /// The first slot whose validator set an archive needs. An unread file may have any slot's block.
+    pub fn first_archived(&self) -> Option<Slot> {
+        let is_unknown = self.is_archive() && self.holdings.is_unread();
+        is_unknown.then_some(0).or_else(|| self.holdings.ledger.first_archived())
+    }
+
+    /// True if this node keeps a block of this slot whose header it has not accepted.
+    pub fn has_unaccepted_block(&self, slot: Slot) -> bool {
+        let ledger = &self.holdings.ledger;
+        ledger.unaccepted(slot..slot.saturating_add(1)).map(Header::id).any(|block| {
+            ledger.get(block.root).is_some_and(|it| !it.is_bare() && it.accepted(block).is_none())
+        })
+    }
+
     /// What is owed and not held, and how far a drain has come.
     pub fn status(&self) -> CustodyStatus {
         CustodyStatus {

@@ -31,7 +31,7 @@ pub struct View {
     /// True if no validator behind NAT has ever linked to this process, though the roster has an address for it. So it is with a spare.
     pub(crate) is_unreached: bool,
     /// True if the chain has told this node a slot that is a jump beyond its peers'. It may take their blocks for expired.
-    pub(crate) is_ahead: bool,
+    pub is_ahead: bool,
     /// True if this node's wall clock is beyond the live slots of an honest peer, and of more peers than are level with it.
     pub(crate) is_clock_ahead: bool,
     /// True if no validator admits this node any more, so that it hears of no block.
@@ -44,6 +44,8 @@ pub struct View {
     pub(crate) reached: Slot,
     /// This node's own slot expires blocks only up to about this one.
     pub supported: Slot,
+    /// At a follower, a slot that every upstream which may be right has reached. An archive deletes by it.
+    pub agreed: Slot,
     /// The earliest slot that any peer may be in by now.
     pub least: Option<Slot>,
     /// Slots before this one have had the promised time. A young process learns that from its peers.

@@ -67,7 +67,7 @@ impl Expiry {
         let told = self.told.replace(slot).unwrap_or(previous);
         let expiry_slot = cx.members.expiry_slot(slot);
         let is_jump = retention.is_jump(told, slot) || retention.is_jump(previous, expiry_slot);
-        ledger.on_slot(cx.now, expiry_slot, cx.view.supported);
+        ledger.on_slot(cx.now, expiry_slot, &cx.view);
         let has_new_claims = std::mem::replace(&mut self.scan, Scan::NewSteps) == Scan::AllClaims;
         if has_new_claims {
             ledger.find_jumps(cx.now, None, slot);

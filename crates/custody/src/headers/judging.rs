@@ -17,7 +17,7 @@ use super::candidates::{Candidate, Fate};
 use super::{Headers, objection};
 use crate::authority::{Listers, Support};
 use crate::catch_up::Attendance;
-use crate::chain::may_lack_past_set;
+use crate::chain::{lacks_set_of, may_lack_past_set};
 use crate::cx::Cx;
 use crate::holdings::{Holdings, ROOTS_PER_SLOT, claim_room, weight};
 use crate::ledger::{Blocks, Entry};
@@ -151,15 +151,11 @@ impl Headers {
         // Liars may have half of the ledger, so that it still takes what honest peers list.
         let has_room = match support {
             Support::IncludesHonest => !holdings.is_full(cx),
-            _ => {
-                holdings.ledger.claim_count() < claim_room(cx) / 2
-                    && holdings.take_on_trust(
-                        cx,
-                        header.proposer,
-                        root,
-                        weight(cx, header.commitment),
-                    )
+            _ if holdings.ledger.used_room() >= claim_room(cx) / 2 => false,
+            _ if has_slot == Some(false) && !lacks_set_of(cx, header.slot) => {
+                holdings.take_on_trust(cx, header.proposer, root, weight(cx, header.commitment))
             }
+            _ => holdings.take_unjudged(cx, &header),
         };
         self.candidates.set_fate(&header, if has_room { Fate::Settled } else { Fate::NoRoom });
         let is_in_turn = has_slot != Some(false)

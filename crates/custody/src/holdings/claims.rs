@@ -26,7 +26,7 @@ const MAX_TRUSTED: u64 = 32_768;
 
 /// The number of claims at which the ledger is full.
 pub fn claim_room(cx: &Cx) -> usize {
-    let heights = cx.members.calendar().kept().saturating_add(cx.config.extra_heights());
+    let heights = cx.members.calendar().kept();
     MAX_CLAIMS.max((heights as usize).saturating_mul(3 * cx.members.max_proposers()))
 }
 
@@ -55,7 +55,7 @@ impl Holdings {
     }
 
     pub fn is_full(&self, cx: &Cx) -> bool {
-        self.ledger.claim_count() >= claim_room(cx)
+        self.ledger.used_room() >= claim_room(cx)
     }
 
     /// The other roots that this node has taken from a header's proposer for its slot.
@@ -77,7 +77,22 @@ impl Holdings {
     }
 
     pub fn has_room_on_trust(&self, cx: &Cx, key: PublicKey, root: Root) -> bool {
-        self.trust.has_room(key, root, trusted_room(cx), cx.config.max_block_bytes)
+        self.trust.has_room(key, root, trusted_room(cx), 0, cx.config.max_block_bytes)
+    }
+
+    /// Takes room for a listed block whose signer may have had its slot, and says whether there was any. An archive
+    /// keeps such blocks for its whole term, so their room grows by the largest block for each proposer and slot's time.
+    /// A liar with one key can thus take as much of the disk as honest proposers could, and no faster.
+    pub fn take_unjudged(&mut self, cx: &Cx, header: &Header) -> bool {
+        let (key, root) = (header.proposer, header.id().root);
+        let heights = self.ledger.retention.archive.heights_run(cx.now);
+        let grown = heights.saturating_mul(cx.members.max_proposers() as u64);
+        let largest = cx.config.max_block_bytes;
+        let has_room = self.trust.has_room(key, root, trusted_room(cx), grown, largest);
+        if has_room {
+            self.trust.insert(key, root, weight(cx, header.commitment), (cx.now, cx.frontier()));
+        }
+        has_room
     }
 
     /// Takes so many bytes of room for a root that is kept on one key's word, and says whether there was any.

@@ -83,10 +83,10 @@ pub struct Holdings {
 }
 
 impl Holdings {
-    pub fn new(config: &Config, members: &Membership) -> Self {
+    pub fn new(config: &Config, members: &Membership, now: Time) -> Self {
         let room = config.max_block_bytes.saturating_mul(BLOCKS_SAVING).max(MIN_SAVING_BYTES);
         Self {
-            ledger: Ledger::new(Retention::new(config, members)),
+            ledger: Ledger::new(Retention::new(config, members, now)),
             trust: OnTrust::default(),
             jobs: Jobs::default(),
             requests: BTreeMap::new(),

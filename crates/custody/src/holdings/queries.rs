@@ -170,10 +170,12 @@ impl Holdings {
             members.expiry_slot(view.least.unwrap_or(Slot::MAX).min(members.slot())),
         );
         let is_expired = |lease: &Lease| {
-            lease.claim.signed().is_some() && lease.kept_slot() < Some(first_listed)
+            lease.claim.signed().is_some() && lease.owed_slot() < Some(first_listed)
         };
         let retention = &self.ledger.retention;
-        if !entry.is_owed(now, retention) && !entry.latest().any(|it| it.may_be_owed(retention)) {
+        if self.ledger.is_archive() {
+            // An archive's term lasts until the ledger deletes the entry.
+        } else if !entry.is_owed(now, retention) {
             return Some(nothing);
         } else if members.follows_clock()
             && entry.latest().all(is_expired)

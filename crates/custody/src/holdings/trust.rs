@@ -18,15 +18,22 @@ pub struct OnTrust {
 }
 
 impl OnTrust {
-    /// True if a key may add this root. It has room for so many `blocks` of the `largest` size. Once all keys
-    /// together have filled two such rooms, each may have only a sixteenth of that number.
-    pub fn has_room(&self, key: PublicKey, root: Root, blocks: u64, largest: u64) -> bool {
+    /// True if a key may add this root. It has room for so many `blocks` of the `largest` size, and so many `more`.
+    /// Once all keys together have filled two such rooms, each may have only a sixteenth of the first number.
+    pub fn has_room(
+        &self,
+        key: PublicKey,
+        root: Root,
+        blocks: u64,
+        more: u64,
+        largest: u64,
+    ) -> bool {
         let Some(own) = self.rooms.get(&key) else { return true };
-        let room = u128::from(blocks) * u128::from(largest);
+        let room = u128::from(blocks.saturating_add(more)) * u128::from(largest);
         let total: u128 = self.rooms.values().map(|room| room.bytes).sum();
         own.roots.contains_key(&root)
             || (own.roots.len() as u64) < blocks / 16
-            || (own.bytes < room && total < 2 * room)
+            || (own.bytes < room && total / 2 < room)
     }
 
     pub fn insert(&mut self, key: PublicKey, root: Root, bytes: u64, now: (Time, Slot)) {

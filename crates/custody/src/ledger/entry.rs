@@ -10,6 +10,7 @@ use swell_types::{
     Slot, Term, Time, Timing,
 };
 
+use super::archive::Age;
 use super::{Left, Retention};
 use crate::cx::Cx;
 
@@ -39,15 +40,15 @@ pub struct Lease {
     pub(super) extra_slots: u64,
     /// So many of those are only assumed, since the claim's retention is [unknown](crate::Promise::may_be_longer).
     pub(super) assumed_slots: u64,
-    /// For so many more slots the claim is kept and served, but not listed to peers or repaired. That is a follower's
-    /// own retention.
-    pub(super) possible_extra_slots: u64,
     /// True if the present retention promises a running time, or one did under which the claim was saved.
     pub(super) is_timed: bool,
     /// True if the claim was promised under [a longer retention](super::promises).
     pub is_prolonged: bool,
     /// When this process made the claim, or read it from the disk.
     pub since: Time,
+    pub(super) age: Age,
+    /// True once only a longer term than the present retention keeps the claim. It then takes none of the ledger's room.
+    pub is_outlasting: bool,
     /// The end of the running time that is promised to others.
     pub owed_until: Time,
     /// The end of the running time for which the claim is really kept.
@@ -76,12 +77,13 @@ impl Lease {
             floor: claim.least_slot(),
             extra_slots: retention.extra_slots(left),
             assumed_slots: 0,
-            possible_extra_slots: claim.header().map_or(0, |_| retention.own_extra_slots),
             is_timed: left.is_timed || !retention.promised().is_zero(),
             is_prolonged,
             claim,
             on_disk: OnDisk::Absent,
             since: now,
+            age: Age::new(now, age),
+            is_outlasting: false,
             owed_until: now + owed.saturating_sub(age),
             kept_until: now + retention.kept().max(owed + retention.margin()).saturating_sub(age),
             is_far: false,
@@ -97,11 +99,11 @@ impl Lease {
         self.claim.raise_to(self.floor);
         self.extra_slots = self.extra_slots.max(replaced.extra_slots);
         self.assumed_slots = self.assumed_slots.max(replaced.assumed_slots);
-        self.possible_extra_slots = self.possible_extra_slots.max(replaced.possible_extra_slots);
         self.is_timed |= replaced.is_timed;
         self.is_announced |= replaced.is_announced;
         self.is_header_only &= replaced.is_header_only;
         self.is_prolonged |= replaced.is_prolonged;
+        self.age = self.age.younger(replaced.age);
         self.owed_until = self.owed_until.max(replaced.owed_until);
         self.kept_until = self.kept_until.max(replaced.kept_until);
     }
@@ -150,19 +152,6 @@ impl Lease {
     /// The slot from which the present retention reaches as far as the claim was promised.
     pub fn owed_slot(&self) -> Option<Slot> {
         self.claim.slot().map(|slot| slot.saturating_add(self.extra_slots))
-    }
-
-    /// The slot from which the present retention reaches as far as the claim is kept.
-    pub fn kept_slot(&self) -> Option<Slot> {
-        let extra_slots = self.extra_slots.max(self.possible_extra_slots);
-        self.claim.slot().map(|slot| slot.saturating_add(extra_slots))
-    }
-
-    /// True while a follower's own retention still keeps the claim.
-    pub fn may_be_owed(&self, retention: &Retention) -> bool {
-        self.possible_extra_slots > 0
-            && !self.is_far
-            && self.kept_slot() >= Some(retention.oldest_owed())
     }
 
     /// What is left of the promise, with its retention.

@@ -6,6 +6,7 @@
 //! A ledger may have a million claims, so nothing that recurs reads them all. A claim is looked at when its slot
 //! expires, and then again at each time at which it can end.
 
+mod archive;
 mod digests;
 mod entry;
 mod lists;
@@ -28,6 +29,7 @@ use self::lists::Lists;
 pub use self::promises::{Left, plain};
 pub use self::retention::Retention;
 pub use self::tombstones::{Tombstone, Tombstones};
+use crate::view::View;
 
 /// The store takes 1,000 claims in one save, and a supply adds its pin.
 const MAX_CLAIMS_PER_SAVE: usize = 999;
@@ -49,8 +51,8 @@ pub struct Ledger {
     lists: Lists,
     /// Each value of [`Lease::extra_slots`] that a claim has had.
     extra_slots: BTreeSet<u64>,
-    /// Each value of [`Lease::possible_extra_slots`] that a claim has had.
-    possible_extra_slots: BTreeSet<u64>,
+    /// The number of claims that are [outlasting](Lease::is_outlasting).
+    outlasting: usize,
     /// The lists have what was owed at this time.
     swept_at: Time,
 }
@@ -84,7 +86,7 @@ impl Ledger {
             by_time,
             lists,
             extra_slots: BTreeSet::new(),
-            possible_extra_slots: BTreeSet::new(),
+            outlasting: 0,
             swept_at,
         }
     }
@@ -115,6 +117,11 @@ impl Ledger {
 
     pub fn claim_count(&self) -> usize {
         self.by_slot.len()
+    }
+
+    /// The claims that take the ledger's room. Each longer term has a bound of its own.
+    pub fn used_room(&self) -> usize {
+        self.by_slot.len() - self.outlasting
     }
 
     fn between(
@@ -164,25 +171,32 @@ impl Ledger {
         let oldest = self.retention.oldest();
         let has_expired = |lease: &Lease| {
             lease.claim.signed().is_some()
-                && lease.kept_slot() < Some(oldest)
+                && lease.owed_slot() < Some(oldest)
                 && !(lease.is_prolonged && self.swept_at < lease.owed_until)
         };
-        self.retention.promised().is_zero() && entry.latest().all(has_expired)
+        self.retention.promised().is_zero() && !self.is_archive() && entry.latest().all(has_expired)
     }
 
     /// True at a follower that keeps blocks for longer than the network does.
     pub fn is_archive(&self) -> bool {
-        self.retention.own_extra_slots > 0
+        self.retention.archive.is_on()
     }
 
     /// True if a follower's own retention still has this slot, and its archive had begun by then.
     pub fn is_archived(&self, slot: Slot) -> bool {
-        let Retention { own_extra_slots, .. } = self.retention;
-        let oldest = self.retention.calendar().oldest_for_clients(self.retention.confirmed());
+        let archive = &self.retention.archive;
+        let has_slots = slot >= archive.oldest_for_clients();
         let mut earlier = self.in_slots(0..slot.saturating_add(1));
-        own_extra_slots > 0
-            && slot.saturating_add(own_extra_slots) >= oldest
-            && earlier.any(|(_, lease)| lease.claim.header().is_some())
+        archive.is_on()
+            && earlier.any(|(_, lease)| {
+                lease.claim.header().is_some()
+                    && (has_slots || self.swept_at < archive.time_ends_at(lease.age))
+            })
+    }
+
+    /// The first slot of which an archive has a claim.
+    pub fn first_archived(&self) -> Option<Slot> {
+        self.in_slots(0..Slot::MAX).next().filter(|_| self.is_archive())?.1.claim.slot()
     }
 
     /// Adds a claim, in place of the one with the same key. It has yet to be saved.
@@ -212,8 +226,8 @@ impl Ledger {
                     saved.or(replaced.saved_slot()).map_or(OnDisk::Absent, OnDisk::Stale);
             }
         }
+        lease.is_outlasting = false;
         self.extra_slots.extend(Some(lease.extra_slots).filter(|&extra| extra > 0));
-        self.possible_extra_slots.extend(Some(lease.possible_extra_slots).filter(|&it| it > 0));
         let (claim, is_far, is_prolonged) = (lease.claim.clone(), lease.is_far, lease.is_prolonged);
         let entry = self.entries.entry(root).or_insert_with(|| {
             Box::new(Entry::new(commitment, self.tombstones.get(root).and_then(|it| it.is_valid)))
@@ -242,6 +256,7 @@ impl Ledger {
         entry.leases.remove(&key).inspect(|it| {
             self.by_slot.remove(&(it.claim.slot(), key, root));
             self.unaccepted.remove(&(it.claim.slot(), key, root));
+            self.outlasting -= usize::from(it.is_outlasting);
         })
     }
 
@@ -265,13 +280,15 @@ impl Ledger {
     }
 
     /// Moves to a slot that is not a guess. [`delete_ended`](Self::delete_ended) must follow.
-    pub fn on_slot(&mut self, now: Time, slot: Slot, supported: Slot) {
+    pub fn on_slot(&mut self, now: Time, slot: Slot, view: &View) {
         let edges = |retention: &Retention| [retention.oldest(), retention.oldest_owed()];
-        let before = edges(&self.retention);
-        self.retention.on_slot(now, slot, supported);
+        let (before, archived) = (edges(&self.retention), self.retention.archive.oldest());
+        self.retention.on_slot(now, slot, view);
+        if self.is_archive() {
+            self.look_at_slots(archived..self.retention.archive.oldest());
+        }
         for (old, new) in before.into_iter().zip(edges(&self.retention)) {
-            let possible = self.possible_extra_slots.clone();
-            for extra in self.extra_slots.clone().into_iter().chain([0]).chain(possible) {
+            for extra in self.extra_slots.clone().into_iter().chain([0]) {
                 let [old, new] = [old, new].map(|edge| edge.saturating_sub(extra));
                 self.look_at_slots(old.min(new)..old.max(new));
             }
@@ -415,7 +432,8 @@ impl Ledger {
         }
     }
 
-    /// When a claim ends, if its slot no longer keeps it.
+    /// When a claim ends, if its slot no longer keeps it. This is the one rule for deletion: every term that the claim
+    /// has must be over, both in slots that peers support and in running time.
     fn ends_at(&self, entry: &Entry, lease: &Lease, first_false: Option<Slot>) -> Option<Time> {
         let (slot, is_signed) = (lease.claim.slot()?, lease.claim.signed().is_some());
         let until = if entry.is_bare() || (is_signed && !lease.is_timed) {
@@ -423,11 +441,30 @@ impl Ledger {
         } else {
             lease.kept_until
         };
-        if lease.kept_slot()? < self.retention.oldest() {
-            return Some(until.max(self.retention.stands_at(slot)));
+        let (retention, archive) = (&self.retention, &self.retention.archive);
+        // A header with no block and no proof is a liar's, for all that this node knows.
+        let is_archived = archive.is_on() && (!entry.is_bare() || lease.claim.header().is_some());
+        let until = if is_archived { until.max(archive.time_ends_at(lease.age)) } else { until };
+        if lease.owed_slot()? < retention.oldest() && (!is_archived || slot < archive.oldest()) {
+            // A jump passes an archived slot as it would pass the retained slot that ends with it.
+            let passed = if is_archived { archive.kept_slot(slot) } else { slot };
+            return Some(until.max(retention.stands_at(slot)).max(retention.stands_at(passed)));
         }
         // A pin that took its slot from a clock that was ahead does not wait for that slot.
         (lease.is_far || (!is_signed && slot >= first_false?)).then_some(until)
+    }
+
+    /// Notes whether a claim is [outlasting](Lease::is_outlasting), and says whether it has just become so.
+    fn review_room(&mut self, now: Time, root: Root, key: ClaimKey) -> bool {
+        let retention = &self.retention;
+        let entry = self.entries.get_mut(&root).expect("a claim that is due has an entry");
+        let lease = entry.leases.get_mut(&key).expect("a claim that is due has a lease");
+        let is_outlasting = lease.claim.slot().is_some_and(|slot| slot < retention.oldest())
+            && (lease.extra_slots > 0
+                || (retention.archive.is_on() && !lease.is_owed(now, retention)));
+        let was = std::mem::replace(&mut lease.is_outlasting, is_outlasting);
+        self.outlasting = self.outlasting + usize::from(is_outlasting) - usize::from(was);
+        is_outlasting && !was
     }
 
     /// Looks at the claims that are due. It deletes those that have ended, and each entry that has no claim left.
@@ -452,6 +489,10 @@ impl Ledger {
                 ends_at.into_iter().chain([lease.owed_until]).filter(|&at| at > now).min()
             };
             self.look_at(root, key, next);
+            if self.review_room(now, root, key) && claim.signed().is_none() {
+                // The pin gives its room back, though nothing is deleted.
+                ended.entry(root).or_default();
+            }
             self.relist(root, &claim);
         }
         let mut deleted = Vec::new();
@@ -484,6 +525,8 @@ impl Ledger {
 
     pub fn check_invariants(&self) {
         self.check_lists();
+        let leases = self.entries().flat_map(|entry| entry.leases.values());
+        assert_eq!(self.outlasting, leases.filter(|lease| lease.is_outlasting).count());
         assert!(self.unaccepted.is_subset(&self.by_slot));
         assert_eq!(self.by_slot.len(), self.entries().map(|it| it.leases.len()).sum::<usize>());
         for (&root, entry) in &self.entries {

@@ -14,6 +14,9 @@ use std::time::Duration;
 
 use swell_types::{Calendar, Config, Membership, Slot, Time};
 
+use super::archive::ArchiveTerm;
+use crate::view::View;
+
 /// Further jumps are merged into the latest.
 const MAX_JUMPS: usize = 80;
 /// The history has about this many samples for one retention.
@@ -29,8 +32,7 @@ struct Jump {
 pub struct Retention {
     calendar: Calendar,
     pub(super) follows_clock: bool,
-    /// By so many slots a follower's own retention exceeds the network's. It is promised to nobody.
-    pub(super) own_extra_slots: u64,
+    pub archive: ArchiveTerm,
     /// The running time for which a block is promised. It is zero if only slots count.
     promised: Duration,
     /// The running time of one retention, with a margin.
@@ -46,7 +48,7 @@ pub struct Retention {
 }
 
 impl Retention {
-    pub fn new(config: &Config, members: &Membership) -> Self {
+    pub fn new(config: &Config, members: &Membership, now: Time) -> Self {
         let calendar = config.calendar();
         let slots_time = config.slot_duration.saturating_mul(calendar.retained() as u32);
         let time = slots_time.max(config.retained_for().unwrap_or_default());
@@ -57,17 +59,13 @@ impl Retention {
         Self {
             calendar,
             follows_clock: config.slots_follow_clock,
-            own_extra_slots: calendar.span(config.extra_heights()),
+            archive: ArchiveTerm::new(config, now),
             promised: if counts_time { time } else { Duration::ZERO },
             kept: time + margin,
             margin,
             slot_duration: config.slot_duration,
             slot,
-            confirmed: if config.slots_follow_clock && config.extra_heights() == 0 {
-                slot
-            } else {
-                0
-            },
+            confirmed: if config.slots_follow_clock { slot } else { 0 },
             jumps: Vec::new(),
             history: VecDeque::new(),
         }
@@ -114,12 +112,13 @@ impl Retention {
         self.follows_clock.then(|| self.calendar.live(self.slot).end().saturating_add(1))
     }
 
-    /// Moves to a slot that is not a guess. Peers are in the `supported` one.
-    pub(super) fn on_slot(&mut self, now: Time, slot: Slot, supported: Slot) {
+    /// Moves to a slot that is not a guess.
+    pub(super) fn on_slot(&mut self, now: Time, slot: Slot, view: &View) {
         // Peers that replay their chain take nothing back. A clock that was wrong at the start was never confirmed.
         let earlier = if self.follows_clock { 0 } else { self.confirmed };
-        let last = *self.calendar.until(supported, self.longest_step()).end();
+        let last = *self.calendar.until(view.supported, self.longest_step()).end();
         self.confirmed = slot.min(last.max(earlier));
+        self.archive.slot = self.confirmed.min(view.agreed);
         if slot < self.slot {
             self.jumps.retain(|jump| jump.passed.start < self.calendar.oldest(slot));
             self.history.iter_mut().for_each(|sample| sample.1 = sample.1.min(slot));

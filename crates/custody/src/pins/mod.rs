@@ -336,7 +336,8 @@ impl Pins {
     pub fn free_rooms(&mut self, holdings: &mut Holdings, root: Root) {
         let entry = holdings.ledger.get(root);
         let has = |key| entry.is_some_and(|entry| entry.lease(key).is_some());
-        if !has(ClaimKey::Pinned) && !holdings.writes().has(root) {
+        let pin = entry.and_then(|entry| entry.lease(ClaimKey::Pinned));
+        if pin.is_none_or(|pin| pin.is_outlasting) && !holdings.writes().has(root) {
             self.supplied.remove(&root);
         }
         if !PINS.into_iter().any(has) {

@@ -95,8 +95,18 @@ impl Unjudged<'_> {
             && entry.is_some_and(|entry| {
                 let mut leases = entry.leases_of(header.id());
                 entry.accepted(header.id()).is_none()
-                    && leases.any(|it| it.is_owed(self.cx.now, &self.ledger.retention))
+                    && (leases.any(|it| it.is_owed(self.cx.now, &self.ledger.retention))
+                        || (!entry.is_bare() && self.has_room_in_archive(header.slot)))
             })
+    }
+
+    /// True if an archive lists this slot, and has accepted fewer headers than the slot can have proposers. It forgets
+    /// the chain's names with the network's retention, so only those headers show that another one is out of turn.
+    fn has_room_in_archive(&self, slot: Slot) -> bool {
+        let claims = self.ledger.in_slots(slot..slot.saturating_add(1));
+        let signers = claims.filter_map(|(_, lease)| Some(lease.claim.header()?.proposer));
+        self.ledger.is_archived(slot)
+            && BTreeSet::from_iter(signers).len() < self.cx.members.proposers_per_slot(slot)
     }
 
     /// Only the first header that awaits lists counts, or a liar could show a new one in each list.

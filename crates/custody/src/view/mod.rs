@@ -4,6 +4,7 @@
 //! A follower polls its [`upstreams`], which pass on a validator's view. Both produce the same
 //! [`View`], so no other module knows the difference.
 
+mod agreement;
 mod notes;
 mod pace;
 mod peers;
@@ -55,6 +56,8 @@ pub struct Local {
     /// A slot that this node reached a retention ago. With a wall clock it has no limit, since no term is
     /// then shorter than its time.
     pub lasting: Slot,
+    /// The running time of a follower's own term.
+    pub archive_time: Duration,
     /// True if repair has compared this node's headers with its peers'.
     pub knows_headers: bool,
     /// The ledger waits for a poll that is asked at this time or later.
@@ -97,7 +100,7 @@ impl Monitor {
         let setup = setup::of(config, members);
         let source = match config.upstreams.len() {
             0 => Source::Peers(Box::new(Peers::new(members, now))),
-            count => Source::Upstreams(Box::new(Upstreams::new(count, members.key()))),
+            count => Source::Upstreams(Box::new(Upstreams::new(count, members.key(), now))),
         };
         Self {
             setup,

@@ -104,6 +104,7 @@ impl Tally<'_> {
             proven: self.proven_slot(),
             reached: self.honest_max(self.epoch(), |answer| answer.state.reached),
             supported: self.supported_slot(local),
+            agreed: 0,
             least: self.answers().map(|(_, it)| it.likely_slot_now(now, members)).min(),
             aged: self.aged_slot(local),
             rosters,

@@ -19,6 +19,8 @@ use crate::links::is_follower;
 
 /// So many of one peer's sets are noted. The first and the last always are, so this node then doubts all between.
 const MAX_LACKED: usize = 64;
+/// A follower has few upstreams, and may fetch the sets that they name in any order. So it notes all that can be retained.
+const MAX_LACKED_BY_FOLLOWER: usize = 4096;
 /// So many of a peer's past sets are noted: all that it holds, on a chain that outruns its slots.
 const MAX_PAST: usize = 2 * MAX_EXPIRED_SETS;
 
@@ -189,7 +191,8 @@ impl UnknownSets {
             *word = Word::default();
         }
         word.lacked.extend(first_slots.filter(|&first_slot| is_lacked(cx.members, first_slot)));
-        while word.lacked.len() > MAX_LACKED
+        let most = if cx.is_follower() { MAX_LACKED_BY_FOLLOWER } else { MAX_LACKED };
+        while word.lacked.len() > most
             && let Some(&second) = word.lacked.iter().nth(1)
         {
             word.lacked.remove(&second);

@@ -10,6 +10,7 @@ use swell_types::wire::Control;
 use swell_types::wire::lookup::{Lookup, MAX_PATH, Setup, Summary};
 use swell_types::{Membership, PeerId, PublicKey, Slot, Time};
 
+use super::agreement::{Agreement, Pace};
 use super::{Local, POLL_GAP, Poll, Testimony, setup};
 use crate::cx::Cx;
 use crate::links;
@@ -37,15 +38,17 @@ pub struct Upstreams {
     mark: [u8; 8],
     /// The position of the upstream whose summary is passed on.
     best: Option<usize>,
+    agreement: Agreement,
     pub testimony: Option<Testimony>,
 }
 
 impl Upstreams {
-    pub fn new(count: usize, key: PublicKey) -> Self {
+    pub fn new(count: usize, key: PublicKey, now: Time) -> Self {
         Self {
             upstreams: vec![Upstream::default(); count],
             mark: *key.0.first_chunk().expect("it has 32"),
             best: None,
+            agreement: Agreement::new(count, now),
             testimony: None,
         }
     }
@@ -159,12 +162,18 @@ impl Upstreams {
         if heard.is_empty() || !cx.members.follows_clock() {
             new.aged = new.aged.max(cx.config.retained_for().map_or(Slot::MAX, |_| local.aged));
         }
-        let slots = heard.iter().map(|it| slot_now(it.0, it.1));
-        // Nobody can give an archive its old blocks back, so one right upstream is enough to keep them.
-        new.supported = match cx.config.extra_heights() {
-            0 => slots.max().unwrap_or(local.lasting),
-            _ => slots.min().unwrap_or(new.supported),
-        };
+        let sound = || heard.iter().filter(|it| it.2);
+        let unsound = heard.iter().map(|it| slot_now(it.0, it.1)).max().unwrap_or(Slot::MAX);
+        new.supported =
+            sound().map(|it| slot_now(it.0, it.1)).max().unwrap_or(unsound.min(local.lasting));
+        // A chain can tell an upstream a false slot after that has caught up, so its peers must have named the slot too.
+        let backed = Vec::from_iter(sound().map(|&(at, it, _)| match cx.members.follows_clock() {
+            true => (at, slot_now(at, it)),
+            false => (at, it.slot.min(it.proven)),
+        }));
+        let (calendar, slot_duration) = (cx.members.calendar(), cx.config.slot_duration);
+        let pace = Pace { calendar, slot_duration, term: local.archive_time };
+        new.agreed = self.agreement.review(cx.now, pace, &backed);
         new.proven =
             self.upstreams.iter().filter(|it| !it.is_loop).map(|it| it.proven).min().unwrap_or(0);
         let polls = heard.iter().filter_map(|it| self.upstreams[it.0].poll).chain(new.poll);

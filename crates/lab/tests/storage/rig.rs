@@ -77,7 +77,7 @@ impl Heard {
             }
             DiskNews::Saved(id, outcome) => _ = self.saved.insert(id, outcome),
             DiskNews::Tombstones(roots) => self.tombstones = roots,
-            DiskNews::DeletedBefore(_) => {}
+            DiskNews::DeletedBefore(_) | DiskNews::Archived(_) => {}
             DiskNews::Emptied(slot) => self.emptied_in = Some(slot),
             DiskNews::Admitting(note) => self.admitting = note,
             DiskNews::Reached(slot) => self.reached = slot,

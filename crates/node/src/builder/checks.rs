@@ -55,7 +55,7 @@ impl Builder {
         crate::sentry::check(&self.sentries)?;
         self.following.check(config.key.public())?;
         if self.following.upstreams.is_empty() {
-            if config.trusts_upstreams || config.keep_slots > 0 {
+            if config.trusts_upstreams || self.store.keep_slots > Some(0) {
                 let setting =
                     if config.trusts_upstreams { "trust_upstreams" } else { "keep_slots" };
                 return Err(crate::BadFollowing::NoFollower(setting).into());

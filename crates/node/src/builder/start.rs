@@ -10,6 +10,7 @@ use swell_protocol::{Calendar, Config, Epoch, Input, Slot, Swarm, Tuning};
 use swell_store::{Disk, OpenError, Options, Store};
 use tokio::sync::watch;
 
+use super::archive::LastRun;
 use super::{Builder, cores};
 use crate::clock::Timetable;
 use crate::driver::sets::Sets;
@@ -36,9 +37,16 @@ impl Builder {
         let Self { mut config, clock, .. } = self;
         let calendar = config.calendar();
         config.slots_follow_clock = self.genesis_unix_ms.is_some();
+        let refused = |cause| StartError::Store { path: self.data_dir.clone(), cause };
+        let directory = directory(self.disk, &self.data_dir).map_err(refused)?;
+        // If the directory cannot be listed now, the store announces its mark later.
+        let term = self.store.keep_slots.or(swell_store::kept_slots(&*directory).ok().flatten());
+        config.keep_slots = term.unwrap_or(0);
         let options = store_options(&config, self.store);
-        let store = open_store(self.disk, &self.data_dir, &config, options)
-            .map_err(|cause| StartError::Store { path: self.data_dir.clone(), cause })?;
+        let store = Store::open(directory, &config.chain, &config.key, options).map_err(refused)?;
+        if self.following.upstreams.is_empty() && config.keep_slots > 0 {
+            return Err(crate::BadFollowing::Archive(config.keep_slots).into());
+        }
         config.remembered = store.remembered();
         config.has_run = store.was_used();
         config.started_unix_ms = crate::unix_ms();
@@ -83,8 +91,24 @@ impl Builder {
             CutCheck::new(self.may_be_cut && held.is_empty(), &self.sets, key, now.real);
         let (mailer, inbox) = inbox::channel()?;
         let mut sets = Sets::new(terms, &self.sets, self.source);
-        let needed = held.into_iter();
+        let needed = held.iter().copied();
         let in_use = sets.open(&store, self.sets, slot, needed);
+        if !config.upstreams.is_empty() {
+            let last = store.told().filter(|_| timetable.is_none()).unwrap_or(slot);
+            let set = in_use.iter().rfind(|set| set.first_slot <= last);
+            let last = set.and_then(|set| set.last_slot).map_or(last, |end| last.min(end));
+            let told = timetable.is_none().then_some(&held);
+            let last_run = LastRun { calendar, slot: last, told };
+            if term.is_none() && last_run.was_archive(&restored) {
+                tracing::warn!(
+                    "the data directory seems to be an archive, so this node deletes no block; \
+                     restart it once with `keep_slots`, or with 0 if it is no archive"
+                );
+                config.keep_slots = u64::MAX;
+            } else {
+                store.mark_archive();
+            }
+        }
         self.following.check_addresses(&in_use);
         let kind = if config.upstreams.is_empty() { Kind::Validator } else { Kind::Follower };
         let (socket, sentries) = crate::sentry::hide(socket, &self.sentries, &config.key)?;
@@ -94,7 +118,7 @@ impl Builder {
         transport.places = self.following.places(config.is_public);
         config.serves_strangers = transport.places.are_open();
         let mut addresses = list_epochs(in_use, slot, calendar, mailer.clone());
-        sets.mark_taken(&store, &addresses, slot);
+        sets.mark_taken(&store, &addresses);
         config.withdrawn_sets = sets.withdrawn(&addresses);
         addresses.upstreams = self.following.upstreams;
         addresses.brief(&mut transport);
@@ -251,17 +275,14 @@ fn store_options(config: &Config, mut options: Options) -> Options {
     options
 }
 
-fn open_store(
+fn directory(
     disk: Option<Arc<dyn Disk>>,
     path: &std::path::Path,
-    config: &Config,
-    options: Options,
-) -> Result<Store, OpenError> {
-    let disk = match disk {
-        Some(disk) => disk,
-        None => Arc::new(swell_store::Directory::new(path)?),
-    };
-    Store::open(disk, &config.chain, &config.key, options)
+) -> Result<Arc<dyn Disk>, OpenError> {
+    match disk {
+        Some(disk) => Ok(disk),
+        None => Ok(Arc::new(swell_store::Directory::new(path)?)),
+    }
 }
 
 #[cfg(test)]

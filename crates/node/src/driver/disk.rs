@@ -140,6 +140,12 @@ impl DiskThreads {
         }
     }
 
+    /// Starts a job that reads one validator set, and says whether there was room for it.
+    pub fn read_set(&mut self, job: impl FnOnce(&Store, &Mailer) + Send + 'static) -> bool {
+        let (store, mailer) = (self.store.clone(), self.mailer.clone());
+        self.sets.spawn(move || job(&store, &mailer))
+    }
+
     /// Starts the reserver's next step, if one is due.
     pub fn reserve_ahead(&mut self, now: Time, swarm: &Swarm, guards: &Arc<Guards>) {
         let may_sign = |slot| swarm.may_reserve(now, slot);

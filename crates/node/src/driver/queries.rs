@@ -120,6 +120,7 @@ impl Driver {
         self.take_disk_news();
         let faults = Faults {
             lacked_slots: self.lacked_slots(),
+            unnamed_slots: self.unnamed_slots(),
             is_set_disputed: self.is_set_disputed(),
             may_have_cut_roster: self.may_have_cut_roster(),
             has_file_fault: self.store().lasting_fault().is_some()

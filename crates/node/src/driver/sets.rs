@@ -8,6 +8,7 @@
 //! A node *lacks* a slot's set if the one in use is not the one that the sequence has there, if two were
 //! given, or if the slot is after the last that its set names. It then signs nothing in that slot, and calls no block missing.
 
+mod archived;
 mod calls;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,6 +17,7 @@ use std::sync::Arc;
 use swell_protocol::{Calendar, Epoch, PublicKey, Slot};
 use swell_store::{Kept, Marks, Store};
 
+use self::archived::Archived;
 use super::AddressBook;
 use crate::error::Error;
 use crate::followers::BadFollowing;
@@ -45,8 +47,6 @@ pub struct Terms {
     pub calendar: Calendar,
     /// A follower's own key, which no set may have.
     pub follower: Option<PublicKey>,
-    /// A follower's own retention, for whose slots the disk keeps every set.
-    pub keep_slots: u64,
 }
 
 impl Terms {
@@ -104,6 +104,7 @@ pub struct Sets {
     marks: Marks,
     /// The latest slot that the disk had a block or a signature of, at the start.
     newest_stored: Option<Slot>,
+    archived: Archived,
 }
 
 impl Sets {
@@ -121,6 +122,7 @@ impl Sets {
             unlisted: Some(String::new()),
             marks: Marks::default(),
             newest_stored: None,
+            archived: Archived::new(terms.follower.is_some()),
         }
     }
 
@@ -163,7 +165,7 @@ impl Sets {
         needed.into_iter().for_each(|slot| _ = load(slot));
         // The directory may have been copied a moment ago, so those that are about to be used are synced.
         let used = near.iter().filter_map(|slot| sets.get(slot)).map(|set| Arc::new(set.clone()));
-        if let Ok(save) = self.save(used, &[], slot) {
+        if let Ok(save) = self.save(used, &[]) {
             self.on_saved(&save, &save.write(store));
         }
         let others = sets.keys().filter(|slot| self.built.binary_search(slot).is_err()).count();
@@ -175,8 +177,8 @@ impl Sets {
 
     /// Marks the sets with which the node starts as taken, before it uses any. Without its mark, a set whose file is
     /// deleted after a crash would not count as withdrawn. If the disk refuses, a later save writes the marks.
-    pub fn mark_taken(&self, store: &Store, book: &AddressBook, slot: Slot) {
-        if let Ok(save) = self.save(book.unexpired(), book.epochs(), slot) {
+    pub fn mark_taken(&self, store: &Store, book: &AddressBook) {
+        if let Ok(save) = self.save(book.unexpired(), book.epochs()) {
             store.epochs().mark(&save.marks).ok();
         }
     }
@@ -219,6 +221,7 @@ impl Sets {
         }
         listing.marks.withdrawn.append(&mut listing.marks.taken);
         self.marks.add(listing.marks);
+        listing.named.spans().iter().for_each(|span| self.archived.add(span.clone()));
         self.unlisted = listing.trouble;
     }
 
@@ -343,21 +346,16 @@ impl Sets {
     }
 
     /// What must be written for the disk to have the sets that are `used`, and all that were given.
-    /// Memory has these `epochs`, during the slot `now`.
+    /// Memory has these `epochs`.
     fn save(
         &self,
         used: impl IntoIterator<Item = Arc<ValidatorSet>>,
         epochs: &[Arc<Epoch>],
-        now: Slot,
     ) -> Result<Save, Error> {
         self.check_listed()?;
         let oldest = epochs.first().map_or(0, |epoch| epoch.first_slot());
-        let archived =
-            self.terms.calendar.oldest(self.terms.calendar.before(now, self.terms.keep_slots));
-        let oldest = match self.terms.keep_slots {
-            0 => oldest,
-            _ => oldest.min(self.begun_by(archived).unwrap_or(0)),
-        };
+        let archived = self.archived.first_slot.map(|slot| self.begun_by(slot).unwrap_or(0));
+        let oldest = archived.map_or(oldest, |archived| archived.min(oldest));
         let mut sets = self.unsaved.clone();
         sets.extend(used.into_iter().map(|set| (set.first_slot, Some(set))));
         sets.retain(|slot, _| self.sequence.get(slot) == Some(&State::Sound));
@@ -371,7 +369,8 @@ impl Sets {
         marks.taken.extend(later.take(AHEAD));
         let doomed = self.sequence.iter().filter(|it| *it.1 == State::Withdrawn { has_file: true });
         let withdrawn = doomed.map(|it| *it.0).collect();
-        Ok(Save { sets, unsaved, withdrawn, merges, is_awaited: false, marks, first_kept })
+        let named = self.archived.record();
+        Ok(Save { sets, named, unsaved, withdrawn, merges, is_awaited: false, marks, first_kept })
     }
 
     fn check_listed(&self) -> Result<(), Error> {

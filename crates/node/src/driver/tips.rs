@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use swell_protocol::Slot;
 use swell_protocol::tips::{Input, Output};
 use swell_protocol::wire::tips::SetName;
+use swell_store::Kept;
 
 use super::Driver;
-use super::sets::Source;
+use super::sets::{Source, read};
 use crate::validators::{EpochFile, MAX_SLOT, ValidatorSet};
 
 impl Driver {
@@ -20,18 +22,51 @@ impl Driver {
                     move |driver, it| driver.handle(Input::Described(first_slot, it)),
                 );
             }
+            Output::LookUp(slot) => self.look_up_set(slot),
+            Output::Named(slots) => self.on_sets_named(slots),
             Output::Slot(slot) => {
                 let is_later = slot > self.swarm().slot() || self.first_slot.is_none();
                 if is_later && (self.chain_slot..=MAX_SLOT).contains(&slot) {
                     self.begin_told_slot(slot);
                 }
             }
+            Output::Retreat(slot) if slot >= self.chain_slot => {
+                let left = self.swarm().slot();
+                tracing::warn!(left, slot, "going back to the slot that tips now give");
+                self.begin_told_slot(slot);
+            }
+            Output::Retreat(_) => {}
             Output::Proposer(slot, key) if slot <= MAX_SLOT => _ = self.set_proposer(slot, key),
             Output::Proposer(..) => {}
             Output::Set(name, json) => self.workers.run(
                 move || parse(name, &json),
                 move |driver, set| driver.take_vouched_set(name, set),
             ),
+        }
+    }
+
+    fn look_up_set(&mut self, slot: Slot) {
+        let answer = move |driver: &mut Driver, it| driver.handle(Input::LookedUp(slot, it));
+        let Some((first_slot, is_named)) = self.set_for_follower(slot) else {
+            return answer(self, None);
+        };
+        let write_out = move |set: Arc<ValidatorSet>| {
+            let is_sure = set.last_slot.map_or(is_named, |last| slot <= last);
+            let (fingerprint, json) = is_sure.then(|| describe(set)).flatten()?;
+            Some((first_slot, fingerprint, json))
+        };
+        if let Some(set) = self.addresses.set(first_slot).cloned() {
+            return self.workers.run(move || write_out(set), answer);
+        }
+        let has_begun = self.disk.read_set(move |store, mailer| {
+            let found = match read(store.epochs(), first_slot) {
+                Kept::Intact(set) => write_out(set.into()),
+                _ => None,
+            };
+            mailer.send_blocking(move |driver| answer(driver, found));
+        });
+        if !has_begun {
+            answer(self, None);
         }
     }
 

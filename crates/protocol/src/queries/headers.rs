@@ -28,6 +28,10 @@ pub(super) fn slot_blocks(cx: &Cx, slot: Slot, term: Term) -> Step {
             wait_or_refuse(known, reason, term)
         }
         _ if known.is_slot_expired(slot) => Step::Reply(Reply::Expired),
+        // The list would leave out a block that this node has, and that only the slot's set can judge.
+        _ if known.may_lack_set(slot) && known.custody.custodian().has_unaccepted_block(slot) => {
+            Step::Reply(Reply::Retry(Reason::LacksSet))
+        }
         _ => Step::Reply(Reply::SlotBlocks(Box::new(list))),
     }
 }
@@ -61,7 +65,7 @@ fn list(known: Knowledge, slot: Slot) -> SlotBlocks {
         own.iter_mut().for_each(|block| block.equivocated = true);
     }
     let heard = BTreeSet::from_iter(blocks.iter().map(|block| block.proposer));
-    let proposers = members.proposers(slot);
+    let proposers = if known.may_lack_set(slot) { Vec::new() } else { members.proposers(slot) };
     let unheard = proposers.iter().copied().filter(|key| !heard.contains(key)).collect();
     let knows_all_proposers = !proposers.is_empty() && !members.is_untold(slot);
     SlotBlocks { slot, proposers, knows_all_proposers, blocks, unheard }

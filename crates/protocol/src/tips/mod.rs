@@ -6,14 +6,19 @@
 //!
 //! A relay can withhold a tip, and cannot change one. [`trust`] says whose tips are enough, and [`fetch`] gets a set
 //! from any source, since the tips name its hash. Nothing here changes a node that does not trust its upstreams.
+//!
+//! A tip names only the newest sets. A follower asks for older ones in [`backfill`], and its upstreams answer in [`past`].
 
+mod backfill;
 mod board;
 mod fetch;
 mod own;
+mod past;
 mod sending;
 mod trust;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use swell_types::seam::{Links, Report};
@@ -23,6 +28,7 @@ use swell_types::{Config, FollowerId, Membership, PeerId, PublicKey, Slot, Time}
 
 use self::board::Board;
 use self::own::Own;
+use self::past::Past;
 use self::trust::Trust;
 use crate::relay::{Node, Relay};
 
@@ -31,6 +37,10 @@ use crate::relay::{Node, Relay};
 pub enum Input {
     /// The answer to [`Output::Describe`]: the set's fingerprint and its JSON, unless it cannot be written.
     Described(Slot, Option<([u8; 32], Bytes)>),
+    /// The answer to [`Output::LookUp`]: the first slot, the fingerprint and the JSON of this slot's set, if that is sure.
+    LookedUp(Slot, Option<(Slot, [u8; 32], Bytes)>),
+    /// The last slot of an archive whose set peers have never named to it, if there is one.
+    Unnamed(Option<Slot>),
     /// The answer to [`Output::Set`]: whether the node now has the set that begins at this slot.
     Taken(Slot, bool),
     /// The node's own chain has told it a slot. Tips then tell none for a time.
@@ -39,13 +49,19 @@ pub enum Input {
     ToldProposer,
 }
 
-/// Something for the driver to do. It treats the last three as a chain's calls.
+/// Something for the driver to do. It treats slots, proposers and sets as a chain's calls.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Output {
     /// Write out the validator set that begins at this slot.
     Describe(Slot),
+    /// Write out the validator set that this slot had, which may be only on disk.
+    LookUp(Slot),
+    /// These slots had one set, and the node has it.
+    Named(RangeInclusive<Slot>),
     /// This slot has begun.
     Slot(Slot),
+    /// The chain is in this slot, and the later one that tips have told was false.
+    Retreat(Slot),
     /// This key is a proposer of this slot.
     Proposer(Slot, PublicKey),
     /// Take the set that this JSON describes, if it has the fingerprint and the first slot of this name.
@@ -88,6 +104,7 @@ pub struct Tips {
     config: Config,
     board: Board,
     own: Own,
+    past: Past,
     relay: Relay<sending::Sent>,
     /// Only a follower that trusts its upstreams has this.
     trust: Option<Trust>,
@@ -102,6 +119,7 @@ impl Tips {
         Self {
             board: Board::default(),
             own: Own::new(&config, now),
+            past: Past::new(),
             relay: Relay::new(MAX_SIGNERS),
             trust: is_trusting.then(|| Trust::new(now)),
             orders: VecDeque::new(),
@@ -112,7 +130,10 @@ impl Tips {
 
     pub fn on_report(&mut self, now: Time, members: &Membership, report: &Report) {
         match report {
-            Report::LinkDown(peer) => self.relay.on_link_down(*peer),
+            Report::LinkDown(peer) => {
+                self.relay.on_link_down(*peer);
+                self.past.on_link_down(*peer);
+            }
             Report::Tick(links) if self.trust.is_some() || !self.relay.is_idle() => {
                 self.on_tick(now, members, links);
             }
@@ -142,6 +163,19 @@ impl Tips {
             }
             (Input::Taken(first_slot, is_taken), Some(trust)) => {
                 trust.fetcher.on_taken(cx, first_slot, is_taken);
+                if is_taken {
+                    trust.backfill.on_taken(cx, first_slot);
+                }
+                trust.decide(cx, &self.board, self.relay.sources());
+            }
+            (Input::LookedUp(slot, found), _) => {
+                let found =
+                    found.map(|(first, print, json)| (own::name(first, print, &json), json));
+                self.past.on_looked_up(cx, slot, found);
+                self.due_at = now;
+            }
+            (Input::Unnamed(slot), Some(trust)) => {
+                trust.backfill.unnamed = slot;
                 trust.decide(cx, &self.board, self.relay.sources());
             }
             (Input::ToldSlot, Some(trust)) => trust.slot_told_at = Some(now),
@@ -196,9 +230,19 @@ impl Tips {
                 }
             }
             &Message::Fetch { fingerprint, offset } if FollowerId::of(peer).is_some() => {
-                self.own.on_fetch(cx, peer, fingerprint, offset as usize);
+                let json = self.own.copy(fingerprint).or_else(|| self.past.copy(now, fingerprint));
+                own::send_parts(cx, peer, fingerprint, json, offset as usize);
             }
-            Message::Fetch { .. } => {}
+            &Message::Which { slot } if FollowerId::of(peer).is_some() => {
+                self.past.on_question(peer, slot);
+            }
+            Message::Fetch { .. } | Message::Which { .. } => {}
+            &Message::InForce { slot, set } => {
+                if let Some(trust) = &mut self.trust {
+                    trust.backfill.on_answer(cx, peer, slot, set);
+                    trust.decide(cx, &self.board, self.relay.sources());
+                }
+            }
             Message::Part { .. } => {
                 if let Some(trust) = &mut self.trust {
                     trust.fetcher.on_part(cx, peer, message);
@@ -217,7 +261,8 @@ impl Tips {
         let may_sign = self.relay.is_wanted(members.key()) && !self.lacks_tips(now, members);
         let cx = &mut Cx { now, config: &self.config, members, orders: &mut self.orders };
         let sign_at = if may_sign { self.own.sign(cx, &mut self.board) } else { Time::NEVER };
-        self.due_at = sign_at.min(sending::send(cx, &mut self.relay, &self.board));
+        let send_at = sending::send(cx, &mut self.relay, &self.board);
+        self.due_at = sign_at.min(send_at).min(self.past.tend(cx));
     }
 
     pub fn deadline(&self) -> Time {

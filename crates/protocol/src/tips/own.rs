@@ -63,8 +63,7 @@ impl Own {
     pub fn on_described(&mut self, first_slot: Slot, description: Option<([u8; 32], Bytes)>) {
         let Some(copy) = self.copies.get_mut(&first_slot) else { return };
         *copy = description.map_or(Copy::Unwritable, |(fingerprint, json)| {
-            let (copy, bytes) = (*blake3::hash(&json).as_bytes(), json.len() as u32);
-            Copy::Written(SetName { first_slot, fingerprint, copy, bytes }, json)
+            Copy::Written(name(first_slot, fingerprint, &json), json)
         });
     }
 
@@ -72,17 +71,8 @@ impl Own {
         self.copies.clear();
     }
 
-    pub fn on_fetch(&self, cx: &mut Cx, peer: PeerId, fingerprint: [u8; 32], offset: usize) {
-        let json = self.written().find(|it| it.0.fingerprint == fingerprint).map(|it| it.1.clone());
-        let json = json.filter(|json| offset < json.len()).unwrap_or_default();
-        let starts = (offset..json.len().max(offset + 1)).step_by(PART_BYTES);
-        for start in starts.take(PARTS_PER_FETCH) {
-            let bytes = json.slice(start.min(json.len())..json.len().min(start + PART_BYTES));
-            cx.send(
-                peer,
-                Tips::Part { fingerprint, offset: start as u32, total: json.len() as u32, bytes },
-            );
-        }
+    pub fn copy(&self, fingerprint: [u8; 32]) -> Option<Bytes> {
+        self.written().find(|it| it.0.fingerprint == fingerprint).map(|it| it.1.clone())
     }
 
     /// Signs what has changed, or is due again, and says when it may next have something to sign.
@@ -123,6 +113,30 @@ impl Own {
             Copy::Written(name, json) => Some((name, json)),
             _ => None,
         })
+    }
+}
+
+pub fn name(first_slot: Slot, fingerprint: [u8; 32], json: &[u8]) -> SetName {
+    let (copy, bytes) = (*blake3::hash(json).as_bytes(), json.len() as u32);
+    SetName { first_slot, fingerprint, copy, bytes }
+}
+
+/// Answers a request for a part of a set, of which this node may have a copy.
+pub fn send_parts(
+    cx: &mut Cx,
+    peer: PeerId,
+    fingerprint: [u8; 32],
+    json: Option<Bytes>,
+    offset: usize,
+) {
+    let json = json.filter(|json| offset < json.len()).unwrap_or_default();
+    let starts = (offset..json.len().max(offset + 1)).step_by(PART_BYTES);
+    for start in starts.take(PARTS_PER_FETCH) {
+        let bytes = json.slice(start.min(json.len())..json.len().min(start + PART_BYTES));
+        cx.send(
+            peer,
+            Tips::Part { fingerprint, offset: start as u32, total: json.len() as u32, bytes },
+        );
     }
 }
 

@@ -189,7 +189,19 @@ impl Node {
                         Input::Described(slot, Some(description(members, slot))),
                     );
                 }
-                Order::Driver(Output::Slot(slot)) => _ = members.begin_slot(now, slot),
+                Order::Driver(Output::LookUp(slot)) => {
+                    let first_slot = members.epoch_of(slot).unwrap().first_slot();
+                    let (print, json) = description(members, first_slot);
+                    let found = Some((first_slot, print, json));
+                    tips.handle(now, members, Input::LookedUp(slot, found));
+                }
+                Order::Driver(Output::Named(slots)) => {
+                    let earlier = slots.start().checked_sub(1).filter(|&slot| slot > 0);
+                    tips.handle(now, members, Input::Unnamed(earlier));
+                }
+                Order::Driver(Output::Slot(slot) | Output::Retreat(slot)) => {
+                    _ = members.begin_slot(now, slot)
+                }
                 Order::Driver(Output::Proposer(slot, key)) => _ = members.name(slot, key),
                 Order::Driver(Output::Set(name, json)) => {
                     assert!(json.iter().all(|&byte| byte == name.fingerprint[0]), "a changed copy");
@@ -373,4 +385,47 @@ fn no_edited_message_panics_or_moves_the_follower() {
         assert!(follower.epochs()[1..].iter().all(|it| it.first_slot() % 50 == 9));
     }
     assert!(net.follower().slot() > 500 && net.follower().has_epoch(459));
+}
+
+#[test]
+fn a_follower_goes_back_with_most_of_its_upstreams_and_not_with_one() {
+    let mut net = Net::new(4, 4);
+    net.follow(FOLLOWER, &[0, 1, 2], true);
+    net.advance(0..4, 9000);
+    net.run(ms(1000));
+    net.advance([0], 7);
+    net.kill(1);
+    net.run(ms(20_000));
+    assert_eq!(net.follower().slot(), 9000);
+    net.advance(2..4, 7);
+    net.run(ms(2000));
+    assert_eq!(net.follower().slot(), 7);
+}
+
+#[test]
+fn a_few_drawn_validators_tell_no_slot_while_the_others_are_silent() {
+    for size in [12, 200] {
+        let mut net = Net::new(size, 4);
+        net.follow(FOLLOWER, &[1, 2], true);
+        net.kill(1);
+        net.advance([0, 2, 3], 9000);
+        net.run(ms(120_000));
+        assert_eq!((net.follower().slot(), net.lacks_tips()), (0, true));
+    }
+}
+
+#[test]
+fn sets_that_no_tip_names_are_fetched_on_the_word_of_most_upstreams() {
+    let mut net = Net::new(4, 4);
+    let count = 2 * swell_types::wire::tips::MAX_SETS as Slot;
+    net.give([0], 3, 2);
+    (1..=count).for_each(|it| net.give(0..4, 2 * it, 1));
+    net.advance(0..4, 2 * count);
+    net.follow(FOLLOWER, &[0, 1, 2], true);
+    net.run(ms(10_000));
+    assert!(!net.follower().has_epoch(2));
+    let Node { tips, members, .. } = net.nodes.get_mut(&FOLLOWER).unwrap();
+    tips.handle(net.now, members, Input::Unnamed(Some(2 * count - 1)));
+    net.run(ms(20_000));
+    assert!((1..=count).all(|it| net.follower().has_epoch(2 * it)) && !net.follower().has_epoch(3));
 }

@@ -5,7 +5,10 @@
 //!
 //! It asks for validators' tips only while the named keys are silent or disagree. It then draws a few by stake, and
 //! replaces those that it does not hear. In a large set those hold too little stake, so while most named keys are
-//! silent, most of the drawn ones that answer may tell slots and proposers too. They never vouch for a set.
+//! silent, most of the drawn ones may tell slots and proposers too. That is most by number and by stake, and the silent
+//! ones count against them, or a few small validators would decide whenever the others are cut off. They never vouch for a set.
+//!
+//! A slot may be a chain's mistake. The follower goes back once enough keys are in an earlier one, and too few in its own.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,6 +17,7 @@ use swell_types::quorum::Weight;
 use swell_types::wire::tips::SetName;
 use swell_types::{Epoch, Membership, PeerId, PublicKey, Slot, Time};
 
+use super::backfill::Backfill;
 use super::board::{Board, Voice};
 use super::fetch::Fetcher;
 use super::{Cx, Output};
@@ -27,11 +31,14 @@ const LEAST_DRAWN: usize = 3;
 const LAG: Duration = Duration::from_millis(500);
 /// Validators are asked for this long after the named keys have last failed.
 const FALLBACK: Duration = Duration::from_secs(10);
+/// The slot goes back only after this long with no support, so that validators are asked if named keys merely lag.
+const RETREAT: Duration = Duration::from_millis(1500);
 /// A chain that has told the node something overrides tips for this long, or for so many slots if that is more.
 const OVERRIDE: (Duration, u32) = (Duration::from_secs(10), 4);
 
 pub struct Trust {
     pub fetcher: Fetcher,
+    pub backfill: Backfill,
     pub slot_told_at: Option<Time>,
     pub proposer_told_at: Option<Time>,
     /// True if enough keys are heard to decide a slot.
@@ -42,6 +49,8 @@ pub struct Trust {
     /// When the named keys were last enough, and agreed on all sets.
     settled_at: Time,
     fallback_until: Time,
+    /// Since when enough keys have been before this node's live slots, and too few within them.
+    ahead_since: Option<Time>,
     /// Each drawn validator, and when it was drawn.
     drawn: BTreeMap<PublicKey, Time>,
     draws: u64,
@@ -51,7 +60,7 @@ pub struct Trust {
 struct Jury<'a> {
     voices: Vec<Voice<'a>>,
     named: &'a [PublicKey],
-    /// The drawn validators that are heard, if most named keys are not.
+    /// The drawn validators, if most named keys are not heard.
     drawn: Vec<PublicKey>,
 }
 
@@ -72,9 +81,20 @@ impl Jury<'_> {
     /// Whether these keys are enough for a slot or a proposer.
     fn tells(&self, members: &Membership, agrees: impl Fn(&Voice) -> bool) -> bool {
         let signers = self.signers(agrees);
-        let drawn = self.drawn.iter().filter(|key| signers.contains(key)).count();
-        self.vouches(&signers, Some(members.current_epoch()))
-            || (drawn >= LEAST_DRAWN && 2 * drawn > self.drawn.len())
+        let epoch = members.current_epoch();
+        let (ayes, noes): (Vec<_>, Vec<_>) = self.drawn.iter().partition(|it| signers.contains(it));
+        let weight =
+            |keys: &[&PublicKey]| Weight::of(epoch, keys.iter().filter_map(|it| epoch.find(it)));
+        self.vouches(&signers, Some(epoch))
+            || (ayes.len() >= LEAST_DRAWN
+                && ayes.len() > noes.len()
+                && weight(&ayes).exceeds(weight(&noes)))
+    }
+
+    /// The latest slot that enough keys are in, or beyond.
+    fn slot(&self, members: &Membership) -> Option<Slot> {
+        let slots = BTreeSet::from_iter(self.voices.iter().filter_map(|voice| voice.slot));
+        slots.into_iter().rev().find(|&slot| self.tells(members, |voice| voice.slot >= Some(slot)))
     }
 }
 
@@ -91,6 +111,7 @@ impl Trust {
     pub fn new(now: Time) -> Self {
         Self {
             fetcher: Fetcher::default(),
+            backfill: Backfill::default(),
             slot_told_at: None,
             proposer_told_at: None,
             has_quorum: false,
@@ -98,6 +119,7 @@ impl Trust {
             claimed: (0, now),
             settled_at: now,
             fallback_until: Time::ZERO,
+            ahead_since: None,
             drawn: BTreeMap::new(),
             draws: 0,
         }
@@ -112,7 +134,7 @@ impl Trust {
     fn jury<'a>(&self, now: Time, named: &'a [PublicKey], board: &'a Board) -> Jury<'a> {
         let mut jury = Jury { voices: board.voices(now), named, drawn: Vec::new() };
         if !jury.are_most_named(&jury.signers(|_| true)) {
-            jury.drawn = jury.signers(|voice| self.drawn.contains_key(&voice.signer));
+            jury.drawn = self.drawn.keys().copied().collect();
         }
         jury
     }
@@ -169,12 +191,7 @@ impl Trust {
         let (members, jury) = (cx.members, self.jury(cx.now, &cx.config.upstreams, board));
         self.has_quorum = jury.tells(members, |_| true);
         if !members.follows_clock() && !is_recent(self.slot_told_at, cx.now, members) {
-            let is_guess = members.time_into_slot(cx.now).is_none();
-            let slots = BTreeSet::from_iter(jury.voices.iter().filter_map(|voice| voice.slot));
-            let mut later =
-                slots.into_iter().rev().filter(|&slot| is_guess || slot > members.slot());
-            let told = later.find(|&slot| jury.tells(members, |voice| voice.slot >= Some(slot)));
-            told.into_iter().for_each(|slot| cx.tell(Output::Slot(slot)));
+            self.tell_slot(cx, &jury);
         }
         if !is_recent(self.proposer_told_at, cx.now, members) {
             name_proposers(cx, &jury);
@@ -183,7 +200,31 @@ impl Trust {
         self.first_lacked_set = lacked.first().map(|copies| copies[0].first_slot);
         // The set in force goes first, then the coming ones, and then those of the past.
         let begun = lacked.iter().rposition(|copies| copies[0].first_slot <= members.slot());
-        self.fetcher.tend(cx, lacked.into_iter().nth(begun.unwrap_or(0)), sources);
+        match lacked.into_iter().nth(begun.unwrap_or(0)) {
+            Some(copies) => self.fetcher.tend(cx, Some(copies), sources),
+            None => {
+                let (copies, vouchers) = self.backfill.tend(cx, sources).unzip();
+                self.fetcher.tend(cx, copies, &vouchers.unwrap_or_default());
+            }
+        }
+    }
+
+    fn tell_slot(&mut self, cx: &mut Cx, jury: &Jury) {
+        let (now, members) = (cx.now, cx.members);
+        let (told, first_live) = (jury.slot(members), *members.live_slots().start());
+        // One liar with an early slot lowers `told` while others are silent, so enough keys must be early themselves.
+        let is_ahead = told < Some(first_live)
+            && jury.tells(members, |voice| voice.slot.is_some_and(|slot| slot < first_live));
+        self.ahead_since = is_ahead.then(|| self.ahead_since.unwrap_or(now));
+        let is_guess = members.time_into_slot(now).is_none();
+        match told {
+            Some(slot) if is_guess || slot > members.slot() => cx.tell(Output::Slot(slot)),
+            Some(slot) if self.ahead_since.is_some_and(|since| now - since >= RETREAT) => {
+                self.ahead_since = None;
+                cx.tell(Output::Retreat(slot));
+            }
+            _ => {}
+        }
     }
 
     /// The sets that a signer names, and that this node has a use for and lacks.

@@ -10,6 +10,7 @@ use swell_protocol::wire::addresses::KnownRecord;
 use swell_protocol::{ClaimKey, LinkRates, PublicKey, Slot, Span};
 
 use super::Store;
+use crate::archive::ArchiveMark;
 use crate::error::Fault;
 use crate::mutex::locked;
 use crate::slots::Slots;
@@ -34,6 +35,7 @@ pub(crate) struct Hints {
     addresses: Option<Vec<KnownRecord>>,
     /// The synced state of the drain mark.
     pub is_draining: bool,
+    pub archive: ArchiveMark,
 }
 
 /// None of the first five touches the disk. The next run of [`Queue::Write`](crate::Queue::Write) does.
@@ -101,6 +103,31 @@ impl Store {
     /// The address records that were last written, unless both their files are damaged.
     pub fn recalled_addresses(&self) -> Vec<KnownRecord> {
         addresses::read(&*self.disk, &self.seal)
+    }
+
+    /// Syncs the mark of a follower's term, with zero if there is no other. If that fails, later writes try again.
+    pub fn mark_archive(&self) {
+        locked(&self.hints).archive.ensure();
+        log("archive", self.write_archive_mark());
+    }
+
+    /// The protocol must hear of a directory's term before it hears of any of its blocks.
+    pub(crate) fn read_archive_mark(&self, names: &[String]) {
+        let mut hints = locked(&self.hints);
+        hints.archive.on_listed(names);
+        let slots = hints.archive.slots().filter(|&slots| slots > 0);
+        drop(hints);
+        slots.into_iter().for_each(|slots| self.announce(DiskNews::Archived(slots)));
+    }
+
+    fn write_archive_mark(&self) -> io::Result<()> {
+        let before = locked(&self.hints).archive;
+        let after = before.write(&*self.disk)?;
+        let mark = &mut locked(&self.hints).archive;
+        if *mark == before {
+            *mark = after;
+        }
+        Ok(())
     }
 
     /// Reads a directory that has come into use, and merges it with what this process knows.
@@ -199,6 +226,7 @@ impl Store {
             ("slots", slots),
             ("pins", pins),
             ("retention", self.mark_retention()),
+            ("archive", self.write_archive_mark()),
         ];
         let fault = |(name, outcome): (_, io::Result<()>)| {
             let error = outcome.err()?;

@@ -110,6 +110,7 @@ impl Store {
                 let names = disk.list()?;
                 self.custody.discover(&names);
                 self.custody.index().old_promise = retention::of_marks(&names);
+                self.read_archive_mark(&names);
                 let is_draining = names.iter().any(|name| name == drain::NAME);
                 locked(&self.hints).is_draining = is_draining;
                 self.announce(DiskNews::Draining(Ok(is_draining)));

@@ -195,12 +195,14 @@ impl Store {
     fn lock_again(&self) -> Result<(Locked, bool), OpenError> {
         let (disk, (chain, key)) = (&*self.disk.inner, &self.owner);
         let lock = Locked::take(disk)?;
-        let was_there = disk.list()?.iter().any(|name| name == identity::NAME);
+        let names = disk.list()?;
+        let was_there = names.iter().any(|name| name == identity::NAME);
         let is_intact = was_there
             && !matches!(identity::check(disk, chain, key)?, Record::Damaged | Record::Lost);
         if !is_intact && !identity::resembles(disk, chain, key) {
             self.is_ours()?;
         }
+        self.read_archive_mark(&names);
         self.guard.rewrite(disk)?;
         let is_draining = locked(&self.hints).is_draining;
         drain::write(disk, is_draining)?;

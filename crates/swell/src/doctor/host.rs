@@ -2,12 +2,13 @@
 
 use std::io::{self, Write};
 use std::net::Ipv4Addr;
+use std::num::NonZeroU64;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use swell_node::{ConfigFile, RosterFile, SOCKET_BUFFER_BYTES, Status, UdpSocket, unix_ms};
 use swell_protocol::ProposersPerSlot;
-use swell_protocol::{ChainId, Slot};
+use swell_protocol::{Calendar, ChainId, Slot};
 use swell_store::Directory;
 
 use super::Findings;
@@ -94,18 +95,24 @@ pub fn check_disk(
     };
     let before = findings.0.len();
     let key = swell_node::config::read_key(&config.key_file).ok();
+    let (mut reusable, mut keep_slots) = (0, config.keep_slots);
     if let (Some((roster, key)), true) = (roster.zip(key), folder == data_dir) {
-        let (chain, key) = (ChainId::named(&roster.chain), key.public());
-        let disk = Directory::new(&data_dir).map_err(Into::into);
-        findings.require("disk", disk.and_then(|disk| swell_store::check(&disk, &chain, &key)));
+        let (chain, disk) = (ChainId::named(&roster.chain), Directory::new(&data_dir));
+        if let Ok(disk) = &disk {
+            reusable = swell_store::turnover_bytes(disk, &chain, &key, retention_span(roster));
+            keep_slots = keep_slots.or(swell_store::kept_slots(disk).ok().flatten());
+        }
+        let check = |disk| swell_store::check(&disk, &chain, &key.public());
+        findings.require("disk", disk.map_err(Into::into).and_then(check));
     }
     if let Some(fault) = status.and_then(|status| status.store.fault.as_ref()) {
         findings.require("disk", Err::<(), _>(fault));
     }
-    let held = status.map_or(0, |status| status.store.custody_bytes);
-    let custody = roster.map_or(0, |it| custody_bytes(it, config.keep_slots.unwrap_or(0)));
-    if free + held < custody {
-        let found = format!("{} is free, and custody may need {}", size(free), size(custody));
+    let custody = roster.map_or(0, |it| custody_bytes(it, keep_slots.unwrap_or(0)));
+    // Blocks from an earlier format or a longer retention stay beside the new ones.
+    if free + reusable < custody {
+        let more = size(custody - reusable);
+        let found = format!("{} is free, and custody may need {more} more", size(free));
         findings.warn("disk", found, "free some space, or move `data_dir`");
     }
     if findings.0.len() == before {
@@ -117,6 +124,13 @@ pub fn check_disk(
         let found = format!("a write and a sync took {sync:.0?}, which delays receipts");
         findings.warn("disk", found, "move `data_dir` to a faster or less busy disk");
     }
+}
+
+/// The slot numbers for which a node with this roster keeps a new block.
+fn retention_span(roster: &RosterFile) -> u64 {
+    let rounds = roster.rounds_per_height.unwrap_or(NonZeroU64::MIN);
+    let calendar = Calendar { rounds, leeway: 0, retained: roster.retention() };
+    calendar.span(calendar.kept())
 }
 
 /// Every block on disk, if all are of the greatest size. A node keeps the block itself and its

@@ -134,6 +134,12 @@ impl Membership {
         self.named.is_some_and(|[from, until]| (from..=until).contains(&slot))
     }
 
+    /// The slot from which this node has every set that peers have named, if they name its sets now.
+    pub fn named_from(&self) -> Option<Slot> {
+        let [from, until] = self.named?;
+        (until == Slot::MAX && self.first_unknown_set().is_none()).then_some(from)
+    }
+
     /// True if `slot` had expired before peers named this node's sets, so that they never will name its own.
     pub fn is_before_named_sets(&self, slot: Slot) -> bool {
         self.named.is_some_and(|[from, _]| slot < from)

@@ -103,6 +103,10 @@ wire_enum! {
         2 => Fetch { fingerprint: [u8; 32], offset: u32 },
         /// A part of a copy whose whole length is `total`. That is zero if the sender has none.
         3 => Part { fingerprint: [u8; 32], offset: u32, total: u32, bytes: Bytes },
+        /// From a follower: which set did this slot have?
+        4 => Which { slot: Slot },
+        /// The answer, if the sender is sure of one. Its copy can then be fetched for a time.
+        5 => InForce { slot: Slot, set: Option<SetName> },
     }
 }
 
@@ -113,7 +117,7 @@ impl Tips {
             Self::Want { .. } => 4,
             Self::Latest { tips } => tips.0.len().div_ceil(4).max(1),
             Self::Fetch { .. } => PARTS_PER_FETCH,
-            Self::Part { .. } => 1,
+            Self::Part { .. } | Self::Which { .. } | Self::InForce { .. } => 1,
         }
     }
 }

@@ -33,13 +33,16 @@ fn named<T: Into<Control>>(examples: Vec<(&'static str, T)>) -> Vec<(&'static st
 fn tips(Header { proposer: signer, signature, .. }: Header) -> Vec<(&'static str, Control)> {
     let turns = List(vec![Turn { slot: 300, set: 256, positions: (2..3).into() }]);
     let fingerprint = [7; 32];
-    let sets = List(vec![SetName { first_slot: 256, fingerprint, copy: [8; 32], bytes: 900 }]);
+    let set = SetName { first_slot: 256, fingerprint, copy: [8; 32], bytes: 900 };
+    let sets = List(vec![set]);
     let sayings = [Saying::Slots { slot: Some(300), turns, sets: 9000 }, Saying::Sets { sets }];
     let tips = List(sayings.map(|saying| Tip { saying, signer, time_ms: 9000, signature }).into());
     named(vec![
         ("Tips::Want", Tips::Want { signers: List(vec![signer]) }),
         ("Tips::Latest", Tips::Latest { tips }),
         ("Tips::Fetch", Tips::Fetch { fingerprint, offset: 4096 }),
+        ("Tips::Which", Tips::Which { slot: 300 }),
+        ("Tips::InForce", Tips::InForce { slot: 300, set: Some(set) }),
         ("Tips::Part", Tips::Part { fingerprint, offset: 4096, total: 4098, bytes: "]}".into() }),
     ])
 }

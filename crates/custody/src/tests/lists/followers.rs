@@ -1,5 +1,7 @@
 //! What a follower learns from its upstreams' lists, and what it says until it has read them.
 
+mod archives;
+
 use std::collections::VecDeque;
 
 use swell_types::seam::{Command, Link, Links};
@@ -39,9 +41,14 @@ impl Tree {
 
     /// Starts a follower, and links it to those of its upstreams that run.
     fn follow(&mut self, upstreams: &[usize]) -> usize {
+        self.follow_with(upstreams, |_| {})
+    }
+
+    fn follow_with(&mut self, upstreams: &[usize], configure: fn(&mut Config)) -> usize {
         let (net, node) = (&mut self.net, FIRST + self.followers.len());
         let mut config = net.config(node);
         config.upstreams = upstreams.iter().map(|&it| net.config(it).key.public()).collect();
+        configure(&mut config);
         let mut members = Membership::new(net.now, &config, net.sets[0].clone(), net.slot);
         net.sets[1..].iter().for_each(|set| _ = members.add_epoch(set));
         let (custody, links) = (Custody::new(config, &members, net.now), Links::default());

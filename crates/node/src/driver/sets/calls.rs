@@ -38,6 +38,52 @@ impl Driver {
         }))
     }
 
+    /// The expired slots of an archive that may have had a set which is not in memory.
+    pub fn unnamed_slots(&self) -> Vec<RangeInclusive<Slot>> {
+        let Some(first) = self.addresses.epochs().first().filter(|_| self.swarm().is_archive())
+        else {
+            return Vec::new();
+        };
+        let oldest = self.swarm().live().members().oldest_slot();
+        let expired = self.sets.sequence.range(first.first_slot().min(oldest)..oldest);
+        let firsts = expired.map(|(&first_slot, _)| first_slot);
+        let spans = firsts.clone().zip(firsts.skip(1).chain([oldest]));
+        let unloaded = spans.filter(|it| self.addresses.set(it.0).is_none());
+        let unloaded = unloaded.map(|(first, end)| first..=end - 1);
+        self.sets.archived.unnamed(oldest).chain(unloaded).collect()
+    }
+
+    /// Where the set of `slot` begins, unless this node lacks it. That is sure if the flag is set, and otherwise only if
+    /// the set names its last slot.
+    pub fn set_for_follower(&self, slot: Slot) -> Option<(Slot, bool)> {
+        let members = self.swarm().live().members();
+        let first_slot = self.sets.begun_by(slot).filter(|_| slot <= members.slot())?;
+        let is_named = (members.have_peers_named_set(slot) && !members.is_in_lacked_past(slot))
+            || self.sets.archived.is_named(slot);
+        let is_whole = !self.lacks_set(slot) && self.sets.deleted(first_slot, slot).is_none();
+        is_whole.then_some((first_slot, is_named))
+    }
+
+    /// Most upstreams say that these slots had one set, which this node has.
+    pub(in crate::driver) fn on_sets_named(&mut self, slots: RangeInclusive<Slot>) {
+        if self.swarm().is_archive() && self.sets.begun_by(*slots.end()) == Some(*slots.start()) {
+            self.sets.archived.add(slots);
+            self.tend_archived_sets();
+        }
+    }
+
+    fn tend_archived_sets(&mut self) {
+        let (swarm, archived) = (self.engine.swarm(), &mut self.sets.archived);
+        archived.first_slot = swarm.first_archived();
+        if swarm.is_archive() && self.sets.unlisted.is_none() {
+            archived.follow(swarm.live().members());
+            let unnamed = archived.last_unnamed(self.sets.built[0]);
+            if std::mem::replace(&mut archived.asked, unnamed) != unnamed {
+                self.handle(swell_protocol::tips::Input::Unnamed(unnamed));
+            }
+        }
+    }
+
     /// The sets that peers have withdrawn, and that only this node's disk has brought back.
     fn withdrawn_sets(&self) -> impl Iterator<Item = (Slot, u64)> {
         let named = self.swarm().withdrawals().iter().copied();
@@ -266,7 +312,7 @@ impl Driver {
     }
 
     fn save_of_sets(&self) -> Result<Save, Error> {
-        self.sets.save(self.addresses.unexpired(), self.addresses.epochs(), self.swarm().slot())
+        self.sets.save(self.addresses.unexpired(), self.addresses.epochs())
     }
 
     /// A start reads only some of the sets that have no retained slot. Peers name those that are still owed,
@@ -291,6 +337,7 @@ impl Driver {
 
     /// Has the disk read the sets that are wanted, and write those that it lacks or has lost.
     pub(in crate::driver) fn tend_sets(&mut self) {
+        self.tend_archived_sets();
         for set @ (slot, _) in Vec::from_iter(self.withdrawn_sets()) {
             if let Some(state @ State::Sound) = self.sets.sequence.get_mut(&slot) {
                 tracing::warn!(slot, "dropping a validator set that peers have withdrawn");
