@@ -43,6 +43,9 @@ type Validator struct {
 	Address string `json:"address,omitempty"`
 	Stake   uint64 `json:"stake"`
 	Region  string `json:"region,omitempty"`
+	// UpMbps and DownMbps are the rates of its link, if its operator has declared them.
+	UpMbps   float64 `json:"up_mbps,omitempty"`
+	DownMbps float64 `json:"down_mbps,omitempty"`
 	// BLSKey is what `swell bls-key` prints. If every validator has one, certificates can be aggregates.
 	BLSKey string `json:"bls,omitempty"`
 }

@@ -346,6 +346,10 @@ class Swell:
         headers: Mapping[str, str] | None = None,
         wait_ms: int = 0,
     ) -> bytes:
+        # A repeat would send only what the first attempt has left of a file or an iterator.
+        if isinstance(body, Iterator) or hasattr(body, "read"):
+            body = b"".join(parts_of(cast(Iterable[bytes], body)))
+
         def attempt() -> bytes:
             return self._transport.call(method, path, body, headers or {}, wait_ms / 1000)
 

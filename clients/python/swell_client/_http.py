@@ -114,6 +114,8 @@ def send_part(sock: socket.socket, response: HTTPResponse, part: bytes) -> bool:
 
 def parts_of(source: Iterable[bytes]) -> Iterator[bytes]:
     """Reads a file or pipe as its bytes come. Iterating over one would give its lines."""
+    if isinstance(source, bytes | bytearray | memoryview):
+        return iter([bytes(source)])
     read = getattr(source, "read", None)
     if not callable(read):
         return iter(source)

@@ -39,6 +39,9 @@ const DRAIN: (Duration, Duration) = (Duration::from_secs(6), Duration::from_mill
 /// is a crash like any other, which loses nothing that was confirmed.
 const LAST_MOMENT: (Duration, Duration) = (Duration::from_secs(7), Duration::from_millis(500));
 
+/// A reload that has met a stalled disk is repeated after this long, since nobody else would.
+const RELOAD_AGAIN: Duration = Duration::from_secs(1);
+
 /// How often readiness is looked at, for the log.
 const READINESS_POLL: Duration = Duration::from_secs(1);
 
@@ -143,8 +146,12 @@ pub fn run(
         let servers = monitor.into_iter().chain([api]);
         let serving: JoinSet<_> = servers.map(|server| server.serve(node.clone())).collect();
         let reloads = async {
-            let mut in_use = config.clone();
-            while hangup.recv().await.is_some() {
+            let (mut in_use, mut was_stalled) = (config.clone(), false);
+            loop {
+                tokio::select! {
+                    _ = hangup.recv() => {}
+                    () = sleep(RELOAD_AGAIN), if was_stalled => {}
+                }
                 let file = reread().unwrap_or_else(|error| {
                     tracing::error!(%error, "the config cannot be read, and the old one stays");
                     in_use.clone()
@@ -160,9 +167,11 @@ pub fn run(
                 if let Err(error) = apart(move || secrets.reload(&paths)).await {
                     tracing::error!(%error, "the secrets were not read again");
                 }
-                if let Err(error) = reload(&node, &config.roster).await {
-                    tracing::error!(error, "the roster was not reloaded");
-                }
+                let outcome = reload(&node, &config.roster).await;
+                was_stalled = outcome.as_ref().is_err_and(|error| {
+                    tracing::error!(error = error.as_ref(), "the roster was not reloaded");
+                    matches!(error.downcast_ref(), Some(Error::DiskStalled))
+                });
             }
         };
         tokio::select! {
@@ -299,6 +308,7 @@ async fn reload(node: &Node, path: &Path) -> Result<(), Box<dyn std::error::Erro
         match node.give_set(set, Source::Roster).await {
             // It is in use, and the node goes on trying to write it.
             Err(Error::EpochNotKept(cause)) => unwritten = Some(cause),
+            Err(stalled @ Error::DiskStalled) => return Err(stalled.into()),
             Err(error) => {
                 tracing::error!(%error, "reloaded only the roster's epochs before slot {slot}");
                 return Ok(());

@@ -124,7 +124,8 @@ impl Driver {
             is_set_disputed: self.is_set_disputed(),
             may_have_cut_roster: self.may_have_cut_roster(),
             has_file_fault: self.store().lasting_fault().is_some()
-                || self.guards.files.fault().is_some(),
+                || self.guards.files.fault().is_some()
+                || self.sets.is_refused(),
             is_disk_stalled: self.disk.write_time() >= SLOW_DISK || self.guards.files.is_frozen(),
             has_guard_fault: self.guards.fault().is_some(),
         };

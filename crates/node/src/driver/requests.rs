@@ -49,6 +49,7 @@ impl Driver {
         self.store().note_told(slot);
         self.disk.write();
         self.begin_slot(slot);
+        self.expire_streams();
     }
 
     pub fn set_proposer(&mut self, slot: Slot, key: PublicKey) -> Result<(), Error> {

@@ -378,6 +378,11 @@ impl Sets {
         self.unlisted.clone().map_or(Ok(()), refuse)
     }
 
+    /// True while the disk refuses a set that is in use.
+    pub fn is_refused(&self) -> bool {
+        self.refusal.is_some() && !self.unsaved.is_empty()
+    }
+
     pub fn on_saved(&mut self, save: &Save, outcome: &std::io::Result<()>) {
         self.refusal = outcome.as_ref().err().map(|error| error.to_string());
         if outcome.is_ok() {

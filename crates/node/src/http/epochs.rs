@@ -18,6 +18,7 @@ use utoipa::IntoParams;
 use super::Shared;
 use super::failure::Failure;
 use super::routes::{Client, InQuery, Reply};
+use crate::driver::Driver;
 use crate::handle::Node;
 use crate::validators::{EpochFile, Turns, ValidatorSet};
 
@@ -93,9 +94,16 @@ pub async fn validator_sets(
 ) -> Reply<Response> {
     let Query(Since { from_slot }) = query?;
     let sets = shared.node.validator_sets(from_slot).await?;
+    let earlier_slot = sets.first().and_then(|first| first.first_slot.checked_sub(1));
+    let earlier = move |driver: &mut Driver| driver.sets_from(Some(earlier_slot?), 1).pop()?.1;
+    let earlier = shared.node.ask(earlier).await?;
     let write = move || {
         let listed = sets.iter().enumerate().filter_map(|(nth, set)| {
-            let resets = sets[..nth].last().map(|before| resets(before, set)).unwrap_or_default();
+            let resets = sets[..nth]
+                .last()
+                .or(earlier.as_deref())
+                .map(|before| resets(before, set))
+                .unwrap_or_default();
             Some(Listed { set: set.written()?, resets })
         });
         serde_json::to_vec(&Vec::from_iter(listed))

@@ -1,7 +1,7 @@
 //! How many connections may be open, and which one makes way for another.
 //!
 //! A connection starts in the strangers' pool, and moves to the trusted pool with its first request
-//! that shows a token. A full pool never refuses a newcomer. It closes its quietest member instead,
+//! that shows a token. A full pool never refuses a newcomer. It closes a member instead, an idle one first,
 //! so merely holding connections open gains nothing, and a stranger can only displace strangers.
 //! Those with the read-only token are closed before any with the full one.
 
@@ -50,17 +50,41 @@ impl Pools {
         let mut members = locked(pool);
         let is_trusted = std::ptr::eq(pool, &self.trusted);
         if members.len() >= if is_trusted { self.max_trusted } else { self.max_strangers } {
-            let quietest = members.values().min_by_key(|member| {
-                let activity = locked(&member.activity);
-                (activity.access, activity.is_streaming, activity.active_at)
-            });
-            if let Some(member) = quietest.map(|m| m.id).and_then(|id| members.remove(&id)) {
+            if let Some(member) = next_to_go(members.values()).and_then(|id| members.remove(&id)) {
                 member.evict();
                 self.shed.count(reason);
             }
         }
         members.insert(newcomer.id, newcomer.clone());
     }
+}
+
+/// What a connection is doing. Earlier variants make way first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Use {
+    Idle,
+    Waiting,
+    /// It carries a stream, or the body of a request with a token.
+    Transferring,
+}
+
+/// The member that makes way. Of idle ones that is the quietest. Of requests that wait it is the median: the oldest are
+/// about to be answered, and the newest have had no chance. Clients that come straight back thus cannot stop all work.
+fn next_to_go<'a>(members: impl Iterator<Item = &'a Arc<Connection>>) -> Option<u64> {
+    let mut members = Vec::from_iter(members.map(|member| {
+        let activity = locked(&member.activity);
+        let is_uploading = activity.is_waiting && activity.has_body && !activity.upload.has_ended();
+        let usage = match () {
+            _ if activity.is_streaming || is_uploading => Use::Transferring,
+            _ if activity.is_waiting || activity.has_slow_answer => Use::Waiting,
+            _ => Use::Idle,
+        };
+        ((activity.access, usage), activity.active_at, member.id)
+    }));
+    let lowest = members.iter().map(|it| it.0).min()?;
+    members.retain(|it| it.0 == lowest);
+    let nth = if lowest.1 == Use::Idle { 0 } else { (members.len() - 1) / 2 };
+    Some(members.select_nth_unstable(nth).1.2)
 }
 
 /// How many connections may wait in the lobby.
