@@ -216,3 +216,20 @@ def test_a_record_of_the_last_release_is_bound_to_most_members(network, release,
     names = ("get", "--prefix", "--keys-only", "/swell/")
     assert happens(lambda: "/cluster" in etcd.must(*names, member=second), 10)
     assert f"{first.address} belongs to another etcd cluster" in node.swell("doctor").stdout
+
+
+@pytest.mark.bug("S52")
+def test_a_member_that_is_forced_to_be_a_new_cluster_gives_no_slot(network, trigger):
+    """Such a member keeps its data and its cluster's id. It would end any other that reached it."""
+    net, etcd = guarded(network)
+    node = net[0]
+    first, second = lose_first_member(etcd)
+    node.stop()
+    if trigger:
+        etcd.isolate(first)
+        first.start("--force-new-cluster")
+        until(lambda: not etcd.ctl("get", "a", member=first).returncode, 20, "it does not start")
+    node.start().advance(1)
+    assert node.insist(1, block(), 20), signing(node)
+    names = etcd.must("get", "--prefix", "--keys-only", "/swell/", member=second)
+    assert f"slots/{1:020}" in names, "only the lone member knows of the signature"

@@ -55,7 +55,9 @@ def test_a_key_that_once_had_a_wrong_clock_can_move_to_etcd(network, trigger, re
 @pytest.mark.bug("C182")
 @pytest.mark.nightly
 @pytest.mark.seconds(90)
-def test_a_guarded_key_that_once_had_a_wrong_clock_signs_after_its_next_init(network, trigger, release):
+def test_a_guarded_key_that_once_had_a_wrong_clock_signs_after_its_next_init(
+    network, trigger, release
+):
     """The manual asks for that `init` after every restore of etcd."""
     net = network(4, *BY_CLOCK)
     node, etcd = net[0], Etcd(net, count=1).guard(net[0])

@@ -17,8 +17,9 @@ use tokio::time::{Instant, sleep_until, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::ClientConfig;
 
+use super::cluster::Cluster;
 use super::member::Member;
-use super::messages::{Authenticate, Call, ClusterId, Txn};
+use super::messages::{Authenticate, Call, Txn};
 use crate::{EtcdAddress, GuardFault};
 
 /// How long a call may take.
@@ -50,7 +51,7 @@ pub struct Client {
 
 /// Which cluster the members belong to.
 pub struct Census {
-    pub cluster: ClusterId,
+    pub cluster: Cluster,
     /// The names of those that belong to another.
     pub strangers: Vec<String>,
 }
@@ -81,7 +82,7 @@ impl Client {
         &self,
         request: C,
         Pace { hedge, patience }: Pace,
-        judge: impl Fn(C::Reply) -> Result<T, GuardFault>,
+        judge: impl Fn(C::Reply, Cluster) -> Result<T, GuardFault>,
     ) -> Result<T, GuardFault> {
         let (count, first) = (self.members.len(), self.preferred.load(Relaxed));
         let mut order = (0..count).cycle().skip(first);
@@ -103,7 +104,7 @@ impl Client {
                 Some(ended) = attempts.next() => ended,
                 () = sleep_until(next_at.min(deadline)) => continue,
             };
-            match outcome.and_then(&judge) {
+            match outcome.and_then(|(reply, cluster)| judge(reply, cluster)) {
                 Ok(answer) => {
                     self.preferred.store(index, Relaxed);
                     return Ok(answer);
@@ -123,10 +124,10 @@ impl Client {
         let ask = |member| timeout(Pace::QUICK.patience, Member::call(member, read.clone()));
         let replies = join_all(self.members.iter().map(ask)).await;
         let cluster_of =
-            |reply: Result<Result<_, _>, _>| Some(reply.ok()?.map(|it| Txn::cluster(&it)));
+            |reply: Result<Result<(_, Cluster), _>, _>| Some(reply.ok()?.map(|it| it.1));
         let replies = Vec::from_iter(replies.into_iter().map(cluster_of));
         let clusters = Vec::from_iter(replies.iter().map(|it| it.clone()?.ok()));
-        let Some(cluster) = majority(&clusters) else {
+        let Some(cluster) = Cluster::of_most(&clusters) else {
             let alone = |_| GuardFault::Unreachable("too few others are in its cluster".into());
             let failure = |reply: Result<_, _>| reply.map_or_else(|fault| fault, alone);
             return Err(self.conclude(replies.into_iter().map(|it| it.map(failure)).collect()));
@@ -166,28 +167,9 @@ fn refusal_of(least: usize, failures: &[Option<GuardFault>]) -> Option<&GuardFau
     })
 }
 
-/// The only cluster that has half of the members.
-fn majority(clusters: &[Option<ClusterId>]) -> Option<ClusterId> {
-    let has_half = |cluster: &ClusterId| {
-        2 * clusters.iter().filter(|&&it| it == Some(*cluster)).count() >= clusters.len()
-    };
-    let mut large = clusters.iter().flatten().copied().filter(has_half);
-    let first = large.next()?;
-    large.all(|other| other == first).then_some(first)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_cluster_needs_half_of_the_members_and_no_equal() {
-        assert_eq!(majority(&[Some(2), Some(1), Some(1)]), Some(1));
-        assert_eq!(majority(&[None, Some(1)]), Some(1));
-        assert_eq!(majority(&[Some(2), None, None]), None);
-        assert_eq!(majority(&[Some(2), Some(1), None]), None);
-        assert_eq!(majority(&[Some(2), Some(1)]), None);
-    }
 
     #[test]
     fn only_refusals_of_one_kind_add_up() {

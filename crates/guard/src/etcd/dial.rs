@@ -44,6 +44,11 @@ impl Dialler {
         Self { name, tls, found, is_looking_up, dials }
     }
 
+    /// How many connections it has begun.
+    pub fn dials(&self) -> usize {
+        self.dials.load(Relaxed)
+    }
+
     /// The name's addresses. It waits for the look-up only while none is known.
     pub async fn addresses(self: &Arc<Self>) -> io::Result<Vec<SocketAddr>> {
         let mut found = self.found.subscribe();

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use hyper_util::rt::TokioIo;
 use tokio::sync::oneshot;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
 use tonic::codegen::http::uri::PathAndQuery;
 use tonic::metadata::AsciiMetadataValue;
@@ -16,13 +16,27 @@ use tonic::transport::{Channel, Endpoint};
 use tonic::{Code, Request, Status};
 use tonic_prost::ProstCodec;
 
+use super::cluster::Cluster;
 use super::dial::Dialler;
 use super::locked;
-use super::messages::{Authenticate, Call};
+use super::messages::{Authenticate, Call, ListMembers};
 use crate::GuardFault;
 
 /// A connection that takes longer is begun again, since TCP would wait ever longer between its attempts.
 const CONNECT_PATIENCE: Duration = Duration::from_secs(2);
+
+/// A member that is alone is asked this often whether it still is. Otherwise once for each connection will do, since it must
+/// restart to leave its cluster.
+const RECOUNT_GAP: Duration = Duration::from_secs(1);
+
+/// What a member has said of its cluster's size.
+#[derive(Clone, Copy)]
+struct Count {
+    is_alone: bool,
+    at: Instant,
+    /// [`Dialler::dials`] at that time.
+    dials: usize,
+}
 
 /// What a login has given. It is nothing while etcd has authentication turned off.
 type Token = Option<AsciiMetadataValue>;
@@ -33,6 +47,7 @@ pub struct Member {
     endpoint: Endpoint,
     dialler: Arc<Dialler>,
     channel: Mutex<Option<Channel>>,
+    count: Mutex<Option<Count>>,
     login: Option<Authenticate>,
     /// Absent until a login has ended.
     token: Mutex<Option<Token>>,
@@ -47,12 +62,13 @@ impl Member {
         // The dialler adds TLS, so the endpoint must not.
         let endpoint = Endpoint::from_shared(format!("http://{name}")).expect(valid);
         let endpoint = endpoint.origin(origin.parse().expect(valid));
-        let (channel, token, logging_in) = Default::default();
+        let (channel, count, token, logging_in) = Default::default();
         Self {
             name: name.into(),
             endpoint: endpoint.connect_timeout(CONNECT_PATIENCE),
             dialler: Dialler::new(name.into(), tls).into(),
             channel,
+            count,
             login,
             token,
             logging_in,
@@ -73,11 +89,34 @@ impl Member {
         locked(&self.token).take();
     }
 
+    /// Makes a call, and says which cluster has answered.
+    pub async fn call<C: Call>(&self, request: C) -> Result<(C::Reply, Cluster), GuardFault> {
+        let reply = self.logged_in(request).await?;
+        let cluster = Cluster { id: C::cluster_id(&reply), is_alone: self.is_alone().await? };
+        Ok((reply, cluster))
+    }
+
+    async fn is_alone(&self) -> Result<bool, GuardFault> {
+        let dials = self.dialler.dials();
+        let holds =
+            |it: &Count| it.dials == dials && (!it.is_alone || it.at.elapsed() < RECOUNT_GAP);
+        if let Some(count) = locked(&self.count).filter(holds) {
+            return Ok(count.is_alone);
+        }
+        let is_alone = match self.logged_in(ListMembers {}).await {
+            // A release or a proxy that keeps the list from this user leaves only the id to go by.
+            Err(GuardFault::Denied(_)) => false,
+            members => members?.is_alone(),
+        };
+        *locked(&self.count) = Some(Count { is_alone, at: Instant::now(), dials });
+        Ok(is_alone)
+    }
+
     /// Makes a call, and logs in first if that is needed.
-    pub async fn call<C: Call>(&self, request: C) -> Result<C::Reply, GuardFault> {
+    async fn logged_in<C: Call>(&self, request: C) -> Result<C::Reply, GuardFault> {
         let Some(login) = &self.login else { return self.send(request, None).await.map_err(fault) };
         let known = locked(&self.token).clone();
-        if let Some(token) = known.clone() {
+        if let Some(token) = known {
             // A token ends when it is old, when its member restarts, and when any user or role changes.
             match self.send(request.clone(), token).await {
                 Err(status) if is_denial(&status) => _ = locked(&self.token).take(),

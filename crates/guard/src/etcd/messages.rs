@@ -2,9 +2,6 @@
 
 use prost::{Message, Oneof};
 
-/// etcd derives it from the first members' addresses and the cluster's token.
-pub type ClusterId = u64;
-
 /// A request, with the method that takes it.
 pub trait Call: Message + Clone + 'static {
     const PATH: &str;
@@ -12,8 +9,8 @@ pub trait Call: Message + Clone + 'static {
     const IS_STREAM: bool;
     type Reply: Message + Default + 'static;
 
-    /// The cluster that has given a reply.
-    fn cluster(reply: &Self::Reply) -> ClusterId;
+    /// The id of the cluster that has given a reply.
+    fn cluster_id(reply: &Self::Reply) -> u64;
 }
 
 macro_rules! calls {
@@ -23,7 +20,7 @@ macro_rules! calls {
             const IS_STREAM: bool = $is_stream;
             type Reply = $reply;
 
-            fn cluster(reply: &$reply) -> ClusterId {
+            fn cluster_id(reply: &$reply) -> u64 {
                 reply.header.as_ref().map_or(0, |header| header.cluster)
             }
         }
@@ -36,13 +33,16 @@ calls! {
     KeepAlive: "Lease/LeaseKeepAlive" -> Lease, is_stream: true;
     TimeToLive: "Lease/LeaseTimeToLive" -> TimeLeft, is_stream: false;
     Revoke: "Lease/LeaseRevoke" -> Lease, is_stream: false;
+    ListMembers: "Cluster/MemberList" -> Members, is_stream: false;
     Authenticate: "Auth/Authenticate" -> Token, is_stream: false;
 }
 
 #[derive(Clone, Message)]
 struct Header {
     #[prost(uint64, tag = "1")]
-    cluster: ClusterId,
+    cluster: u64,
+    #[prost(uint64, tag = "2")]
+    member: u64,
 }
 
 /// Runs `success` if all of `compare` hold, and else `failure`, as one atomic step.
@@ -273,4 +273,29 @@ pub struct Token {
     header: Option<Header>,
     #[prost(string, tag = "2")]
     pub token: String,
+}
+
+#[derive(Clone, Message)]
+pub struct ListMembers {}
+
+#[derive(Clone, Message)]
+pub struct Members {
+    #[prost(message, optional, tag = "1")]
+    header: Option<Header>,
+    #[prost(message, repeated, tag = "2")]
+    members: Vec<Listed>,
+}
+
+#[derive(Clone, Message)]
+struct Listed {
+    #[prost(uint64, tag = "1")]
+    id: u64,
+}
+
+impl Members {
+    /// True if the member that answers is the only one. etcd's gRPC proxy lists only itself, and has no id.
+    pub fn is_alone(&self) -> bool {
+        let answering = self.header.as_ref().map(|header| header.member);
+        matches!(self.members[..], [Listed { id }] if id != 0 && Some(id) == answering)
+    }
 }

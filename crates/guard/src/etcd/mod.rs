@@ -8,6 +8,7 @@
 //! in which it got that id, and an answer from any other cluster is refused.
 
 mod client;
+mod cluster;
 mod dial;
 mod member;
 mod messages;
@@ -22,9 +23,8 @@ use swell_types::Slot;
 use tokio_rustls::rustls::ClientConfig;
 
 use self::client::{Census, Client, Pace};
-use self::messages::{
-    Call, ClusterId, Compare, Entry, Grant, KeepAlive, Op, Revoke, TimeToLive, Txn,
-};
+use self::cluster::Cluster;
+use self::messages::{Call, Compare, Entry, Grant, KeepAlive, Op, Revoke, TimeToLive, Txn};
 use self::record::{CLEARED, ENROLMENT, FLOOR, HOLDER, ID, Prefix, Reading, digits, slot_name};
 pub use self::setup::Survey;
 use crate::{
@@ -43,7 +43,7 @@ pub struct Etcd {
     id_file: PathBuf,
     id: Mutex<Result<GuardId, GuardFault>>,
     /// The home of the record with this id, once it is known.
-    home: Mutex<Option<(GuardId, ClusterId)>>,
+    home: Mutex<Option<(GuardId, Cluster)>>,
     /// The last lease that this process was granted.
     lease: Mutex<Option<i64>>,
 }
@@ -68,7 +68,7 @@ impl Etcd {
         Self { client, prefix: Prefix(prefix), id_file, id, home, lease }
     }
 
-    fn home_of(&self, id: GuardId) -> Option<ClusterId> {
+    fn home_of(&self, id: GuardId) -> Option<Cluster> {
         locked(&self.home).filter(|home| home.0 == id).map(|home| home.1)
     }
 
@@ -87,10 +87,10 @@ impl Etcd {
         let id = locked(&self.id).clone()?;
         conditions.push(Compare::equal(self.prefix.key(ID), hex::encode(id.bytes)));
         let request = Txn::new(conditions, writes, reads);
-        let judge = |reply| {
-            let found = self.prefix.reading(reply);
+        let judge = |reply, cluster| {
+            let found = self.prefix.reading(reply, cluster);
             let floor = found.floor_of(id)?;
-            of_cluster(found.home().or(self.home_of(id)), found.cluster)?;
+            found.home().or(self.home_of(id)).map_or(Ok(()), |home| home.admit(cluster))?;
             Ok(Record { id, floor, found })
         };
         let record = self.client.call(request.clone(), pace, judge).await?;
@@ -112,7 +112,7 @@ impl Etcd {
     /// Makes a call about a lease in the record's home.
     async fn on_lease<C: Call>(&self, request: C) -> Result<C::Reply, GuardFault> {
         let home = locked(&self.home).map(|home| home.1);
-        let judge = |reply| of_cluster(home, C::cluster(&reply)).map(|()| reply);
+        let judge = |reply, cluster| home.map_or(Ok(()), |it| it.admit(cluster)).map(|()| reply);
         self.client.call(request, Pace::QUICK, judge).await
     }
 
@@ -233,17 +233,17 @@ impl SharedGuard for Etcd {
         state
     }
 
-    /// It also has a record of release 0.2.0 name its home.
+    /// It also notes the home in a record of release 0.2.0, and that a home has grown.
     async fn probe(&self) -> Result<(), GuardFault> {
         // etcd checks the quota and the permissions for a write whether or not its condition holds.
         let (never, write) = (Compare::absent(self.prefix.key(ID)), self.prefix.key(&slot_name(0)));
         let (write, reads) = (Op::put(write, ""), self.prefix.reads(None, &[]));
         let Record { id, found, .. } =
             self.on_record(vec![never], vec![write], reads, Pace::QUICK).await?;
-        match found.home() {
-            Some(_) => Ok(()),
-            None => self.write(Vec::new(), vec![self.prefix.bind(id, found.cluster)]).await,
+        if found.home() != Some(found.cluster) {
+            self.write(Vec::new(), vec![self.prefix.bind(id, found.cluster)]).await?;
         }
+        Ok(())
     }
 
     async fn enrol(&self, enrolment: Vec<u8>) -> Result<(), GuardFault> {
@@ -265,11 +265,6 @@ impl SharedGuard for Etcd {
             self.on_lease(Revoke { lease }).await.ok();
         }
     }
-}
-
-/// Refuses an answer from another cluster than `home`, if that is known.
-fn of_cluster(home: Option<ClusterId>, answering: ClusterId) -> Result<(), GuardFault> {
-    if home.is_none_or(|it| it == answering) { Ok(()) } else { Err(GuardFault::OtherCluster) }
 }
 
 fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -3,7 +3,7 @@
 //! | entry | value |
 //! |---|---|
 //! | `id` | the id, in hex |
-//! | `cluster` | the id again, and that of the cluster in which it was given. A copy in another cluster is refused |
+//! | `cluster` | the id again, and the [cluster](Cluster) in which it was given. A copy in another cluster is refused |
 //! | `floor` | the floor, as 20 digits, so that etcd compares it as a number |
 //! | `slots/SLOT` | the hash of the slot's block, or its stream's mark, in hex. It has no lease |
 //! | `cleared` | the highest slot whose claim has been deleted. No floor may go back to it |
@@ -15,7 +15,8 @@ use std::ops::Range;
 
 use swell_types::Slot;
 
-use super::messages::{Call, ClusterId, Entry, Op, Txn, TxnReply};
+use super::cluster::Cluster;
+use super::messages::{Entry, Op, TxnReply};
 use crate::{GuardFault, GuardId, LastSigned};
 
 pub const ID: &str = "id";
@@ -59,13 +60,12 @@ impl Prefix {
         Op::delete(self.key(SLOTS), self.key(&slot_name(slot)))
     }
 
-    pub fn bind(&self, id: GuardId, cluster: ClusterId) -> Op {
-        Op::put(self.key(CLUSTER), format!("{} {cluster:x}", hex::encode(id.bytes)))
+    pub fn bind(&self, id: GuardId, cluster: Cluster) -> Op {
+        Op::put(self.key(CLUSTER), format!("{} {cluster}", hex::encode(id.bytes)))
     }
 
-    pub fn reading(&self, reply: TxnReply) -> Reading {
+    pub fn reading(&self, reply: TxnReply, cluster: Cluster) -> Reading {
         let named = |entry: Entry| Some((entry.key.strip_prefix(&self.0)?.to_owned(), entry));
-        let cluster = Txn::cluster(&reply);
         Reading { entries: reply.entries().filter_map(named).collect(), cluster }
     }
 }
@@ -74,7 +74,7 @@ impl Prefix {
 pub struct Reading {
     entries: BTreeMap<String, Entry>,
     /// The cluster that has answered.
-    pub cluster: ClusterId,
+    pub cluster: Cluster,
 }
 
 impl Reading {
@@ -105,9 +105,9 @@ impl Reading {
     }
 
     /// The cluster in which the record's id was given. An `init` of release 0.2.0 has not noted it.
-    pub fn home(&self) -> Option<ClusterId> {
+    pub fn home(&self) -> Option<Cluster> {
         let cluster = self.text(CLUSTER)?.strip_prefix(self.text(ID)?)?;
-        ClusterId::from_str_radix(cluster.trim(), 16).ok()
+        Cluster::parse(cluster.trim())
     }
 
     /// The floor, if this is the record with that id.

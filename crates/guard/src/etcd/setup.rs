@@ -5,9 +5,10 @@ use std::ops::RangeInclusive;
 use swell_types::Slot;
 
 use super::client::Pace;
-use super::messages::{ClusterId, Compare, Op, Txn};
+use super::cluster::Cluster;
+use super::messages::{Compare, Op, Txn};
 use super::record::{CLEARED, ENROLMENT, FLOOR, HOLDER, ID, Reading, digits, slot_name};
-use super::{Etcd, locked, of_cluster};
+use super::{Etcd, locked};
 use crate::{GuardFault, GuardId};
 
 /// So many claims are read or deleted at once. Their names stay under the 4 MB that a reply may have.
@@ -22,7 +23,7 @@ const NO_BLOCK: &str = "refused";
 /// What [`Etcd::survey`] has found.
 #[derive(Clone, Copy, Debug)]
 pub struct Survey {
-    cluster: ClusterId,
+    cluster: Cluster,
     /// When the id was written, or 0 if there is none.
     id_revision: i64,
     cleared_revision: i64,
@@ -106,11 +107,8 @@ impl Etcd {
         }
     }
 
-    async fn in_cluster(&self, cluster: ClusterId, request: Txn) -> Result<Reading, GuardFault> {
-        let judge = |reply| {
-            let found = self.prefix.reading(reply);
-            of_cluster(Some(cluster), found.cluster).map(|()| found)
-        };
+    async fn in_cluster(&self, cluster: Cluster, request: Txn) -> Result<Reading, GuardFault> {
+        let judge = |reply, of| cluster.admit(of).map(|()| self.prefix.reading(reply, of));
         self.client.call(request, Pace::BULK, judge).await
     }
 }
