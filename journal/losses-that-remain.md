@@ -23,7 +23,7 @@ Only refusing the supply avoids that, and [a node does](bugs/bug-L66-a-supply-in
 
 A copy of the record outside the data directory would survive some wipes, but not the loss of the host. We did not build it.
 
-Test: `known_issue_cut_supply_…`.
+Both exemptions [have since been removed](bugs/bug-L83-a-supply-that-no-keeper-has.md).
 
 ### Closed: keepers that are linked and cannot sync
 

@@ -70,6 +70,17 @@ pub fn may_confirm(cx: &Cx) -> bool {
     !cx.is_follower() && !cx.is_draining
 }
 
+/// True if this node had left the validator set by a slot, so that validators stop admitting it before a block of that
+/// slot expires. It confirms no such block that it has only fetched.
+pub fn had_left_by(cx: &Cx, slot: Slot) -> bool {
+    let from = lasting_from(cx, slot);
+    !cx.is_follower()
+        && !lacks_set_of(cx, from)
+        && !lacks_set_of(cx, slot)
+        && cx.members.epoch_of(from).is_some()
+        && !is_admitted_for(cx, slot)
+}
+
 /// True if this node is in a slot's validator set. An emptied disk fetches the listed blocks of such slots only, so
 /// it needs a keeper's record of any other block that it has confirmed.
 pub fn has_share(cx: &Cx, slot: Slot) -> bool {

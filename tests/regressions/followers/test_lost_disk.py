@@ -107,3 +107,41 @@ def test_a_follower_takes_supplies_beside_an_upstream_of_the_last_release(networ
     net[0].supply(data)
     restart(net, [follower], wiped=[follower])
     assert follower.wait_ready().custody(root)
+
+
+@pytest.mark.bug("L83")
+@pytest.mark.seconds(20)
+@pytest.mark.parametrize("role", ["follower", "quorum", "newly started"])
+def test_a_supply_in_a_cut_is_refused_or_outlasts_a_wipe(network, trigger, role):
+    """Another node has the same bytes. In the control the node is not cut off."""
+    net = network(4, "--slot-ms", 1000, stakes=[1, 1, 1, 9 if role == "quorum" else 1], hosts=True)
+    node = net.add_follower(net[:2]) if role == "follower" else net[3]
+    net.up(nodes=net.nodes)
+    data = block(100_000)
+    root = net[0].supply(data)
+    if trigger:
+        net.links.partition([node], [it for it in net.nodes if it is not node])
+    if role == "newly started":
+        node.restart()
+    reply = node.offer_supply(data)
+    require(reply or (trigger and reply["reason"] == "unrecorded"), f"another refusal: {reply}")
+    node.kill()
+    node.disk.wipe()
+    net.links.heal()
+    node.start().wait_ready()
+    assert not reply or node.custody(root)
+
+
+@pytest.mark.bug("K29")
+@pytest.mark.open
+def test_a_follower_whose_upstreams_keep_no_records_gets_its_supply_back(network, release, trigger):
+    """In the control the disk is kept."""
+    net = network(2, "--slot-ms", 1000)
+    follower = net.add_follower(net[:1])
+    net.start(build=release)
+    follower.start(build=net.build).wait_ready()
+    data = block(100_000)
+    root = follower.supply(data)
+    net[0].wait_ready().supply(data)
+    restart(net, [follower], wiped=[follower] if trigger else [])
+    assert follower.wait_ready().custody(root)

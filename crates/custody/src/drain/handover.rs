@@ -12,7 +12,7 @@ use swell_codec::Root;
 use swell_types::seam::Command;
 use swell_types::wire::repair::{Body, Letter, confirmation};
 use swell_types::{
-    ClaimKey, DiskError, IndexSet, Offence, PeerId, Signature, Slot, Term, Time, quorum,
+    Claim, ClaimKey, DiskError, IndexSet, Offence, PeerId, Signature, Slot, Term, Time, quorum,
 };
 
 use super::challenges::read_for_challenger;
@@ -20,7 +20,7 @@ use super::debts::{Debt, Debts, NO_TERM, Nonce};
 use super::offers::{Offers, are_enough};
 use super::relayed::Life;
 use crate::DiskJob;
-use crate::chain::{is_term_over, last_slot_kept, may_lack_set, validator_key};
+use crate::chain::{had_left_by, is_term_over, last_slot_kept, may_lack_set, validator_key};
 use crate::cx::Cx;
 use crate::holdings::Holdings;
 use crate::ledger::{Entry, Left};
@@ -71,6 +71,14 @@ impl Tally {
         self.set == Some(cx.quorum.epoch().fingerprint())
             && are_enough(cx, &confirmers.difference(&self.silent))
     }
+}
+
+/// True if all of a root's claims are of published blocks that this node got after it had left the set.
+fn is_fetched_after_leaving(cx: &Cx, entry: &Entry) -> bool {
+    entry.claims().all(|claim| match claim {
+        Claim::Fetched { header: Some(header), .. } => had_left_by(cx, header.slot),
+        _ => claim.signed().is_some_and(|header| had_left_by(cx, header.slot)),
+    })
 }
 
 fn cannot_catch_up(cx: &Cx) -> bool {
@@ -230,6 +238,7 @@ impl Handover {
             is_term_over(cx, debt.slot, debt.until)
                 || (cx.now >= debt.until && debt.slot < first_retained)
         };
+        let has_left = cx.view.has_left || refused_in.is_some();
         let have_ended = |root| {
             let is_on_disk = |entry: &Entry| !entry.readable().is_empty() || entry.has_unreadable();
             let is_held = ledger.get(root).is_some_and(is_on_disk) || holdings.is_buffered(root);
@@ -237,7 +246,11 @@ impl Handover {
             let is_supply =
                 |it: &Entry| it.lease(ClaimKey::Pinned).or(it.lease(ClaimKey::Adopted)).is_some();
             let is_pinned = ledger.get(root).is_some_and(is_supply);
-            (cx.is_follower() && !is_pinned) || (!is_held && holdings.jobs.is_unawaited(root))
+            let is_unconfirmed =
+                || has_left && ledger.get(root).is_some_and(|it| is_fetched_after_leaving(cx, it));
+            (cx.is_follower() && !is_pinned)
+                || is_unconfirmed()
+                || (!is_held && holdings.jobs.is_unawaited(root))
         };
         self.debts
             .review(cx.now, ledger, are_over, have_ended, |peers| self.tally.suffice(cx, peers));

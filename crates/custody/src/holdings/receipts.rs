@@ -6,7 +6,7 @@ use swell_types::{BlockId, Claim, Event, Slot};
 
 use super::Holdings;
 use super::queues::AfterLook;
-use crate::chain::may_confirm;
+use crate::chain::{had_left_by, may_confirm};
 use crate::cx::Cx;
 
 impl Holdings {
@@ -22,6 +22,7 @@ impl Holdings {
             synced.partition(|synced| matches!(synced.lease.claim, Claim::Published { .. }));
         for (nth, synced) in published.iter().enumerate() {
             if let Some(slot) = synced.lease.claim.slot()
+                && !had_left_by(cx, slot)
                 && (saved.contains(&synced.lease.claim) || nth + 1 == published.len())
             {
                 let (block, receipt) = synced.receipt(cx, slot);
@@ -38,6 +39,8 @@ impl Holdings {
         let fresh = others.iter().find(|it| {
             matches!(it.lease.claim, Claim::Pinned { .. } | Claim::Fetched { .. })
                 && saved.contains(&it.lease.claim)
+                && (matches!(it.lease.claim, Claim::Pinned { .. })
+                    || !had_left_by(cx, cx.members.slot()))
                 && (cx.config.slots_follow_clock || it.lease.claim.slot().is_none())
         });
         if let Some(synced) = fresh.filter(|_| has_gained && published.is_empty()) {

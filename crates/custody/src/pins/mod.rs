@@ -41,7 +41,7 @@ pub use self::record::place;
 use self::record::{is_own_record, own_record};
 use self::returns::Returns;
 use crate::Promise;
-use crate::chain::{has_share, may_confirm, validator_key};
+use crate::chain::{had_left_by, has_share, may_confirm, validator_key};
 use crate::cx::Cx;
 use crate::holdings::{Holdings, weight};
 use crate::ledger::{Left, PINS};
@@ -138,7 +138,8 @@ impl Pins {
     ) {
         let published = saved.iter().filter(|it| matches!(it, Claim::Published { .. }));
         let header = published.filter_map(Claim::header).max_by_key(|header| header.slot);
-        if let Some(&header) = header.filter(|it| may_confirm(cx) && !has_share(cx, it.slot))
+        if let Some(&header) = header
+            .filter(|it| may_confirm(cx) && !has_share(cx, it.slot) && !had_left_by(cx, it.slot))
             && let Some(entry) = holdings.ledger.get(root).filter(|it| !it.held().is_empty())
         {
             let mut pins = PINS.into_iter().filter_map(|key| entry.lease(key));

@@ -92,9 +92,9 @@ impl Pins {
         cx.outputs.push_back(Output::Supplied(root, result));
         let header = holdings.ledger.get(root).and_then(|entry| entry.header(cx.members));
         let is_own_block = header.is_some_and(|header| header.proposer == cx.members.key());
-        // No upstream has to keep a follower's records, and validators will not admit a leaver that serves its followers.
+        // Validators will not admit a leaver that serves its followers.
         let needs_no_keeper =
-            cx.is_follower() || (!is_admitted_for(cx, cx.frontier()) && !supply.askers.is_empty());
+            !cx.is_follower() && !is_admitted_for(cx, cx.frontier()) && !supply.askers.is_empty();
         self.outbox.hold_supply(root, Held { since: cx.now, is_own_block, needs_no_keeper });
         self.outbox.settle(cx);
     }

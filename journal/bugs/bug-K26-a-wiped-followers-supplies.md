@@ -1,0 +1,15 @@
+# K26: a wiped follower was ready without its supplies
+
+**Found by** a reading of the guarantees, and then the test of disks.
+
+**How it showed.** A follower and its upstream were supplied with a block. The follower came back on an empty disk, was ready, and listed no chunk.
+
+**Cause.** A follower had no keepers, so nothing outside its disk showed the supply.
+
+**Fix.** [Its upstreams keep the records](../owed-by-its-own-term.md#a-followers-keepers), and a start reads them before it is ready.
+
+**Test.** `test_u41_a_wiped_follower_…`, `test_a_follower_has_its_supplies_when_ready_…`, and one beside the last release.
+
+**Cost.** Two kinds of message, once on each link. A follower's supply waits for a round trip, a sync and up to one tick.
+
+**What is left.** K29: an upstream of the last release, or one with no room or place for the follower, keeps no record, and the supply still succeeds.
