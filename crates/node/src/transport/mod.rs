@@ -428,6 +428,8 @@ impl Transport {
                             .extend(handshake::refused_in(&reason).map(|slot| (peer, slot)));
                     }
                     self.explain(now, remote, &reason);
+                    // A process that stops sends its last beacon and the close together.
+                    self.pass_on_twin_frames(now, handle);
                     self.lose(now, handle, DONE);
                 }
                 Some(_) => {}
@@ -447,18 +449,7 @@ impl Transport {
             true => self.cut_off(now, handle),
             false => self.activate(handle),
         }
-        while let Some(session) = &mut self.sessions[handle.0]
-            && let Stage::Settled(peer) | Stage::Aside(peer) = session.stage
-            && let Some(frame) = session.twin_frames.pop_front()
-        {
-            self.on_twin_frame(now, handle, peer, &frame);
-        }
-        while let Some(session) = &mut self.sessions[handle.0]
-            && let Stage::Aside(peer) = session.stage
-            && let Some(packet) = session.aside_packets.pop_front()
-        {
-            self.on_aside_packet(peer, &packet);
-        }
+        self.pass_on_twin_frames(now, handle);
     }
 
     fn expire(&mut self, now: Now) {

@@ -158,8 +158,24 @@ impl Transport {
         }
     }
 
+    /// Acts on a connection's frames for twins, and on its packets if it is set aside.
+    pub(super) fn pass_on_twin_frames(&mut self, now: Now, handle: ConnectionHandle) {
+        while let Some(session) = &mut self.sessions[handle.0]
+            && let Stage::Settled(peer) | Stage::Aside(peer) = session.stage
+            && let Some(frame) = session.twin_frames.pop_front()
+        {
+            self.on_twin_frame(now, handle, peer, &frame);
+        }
+        while let Some(session) = &mut self.sessions[handle.0]
+            && let Stage::Aside(peer) = session.stage
+            && let Some(packet) = session.aside_packets.pop_front()
+        {
+            self.on_aside_packet(peer, &packet);
+        }
+    }
+
     /// Takes a packet of a connection that is set aside. It may also be one from when that was a link.
-    pub(super) fn on_aside_packet(&mut self, peer: PeerId, packet: &[u8]) {
+    fn on_aside_packet(&mut self, peer: PeerId, packet: &[u8]) {
         if let Ok(message) = Spare::decoded(packet)
             && message.is_question() == self.twins.is_standby
         {
@@ -223,7 +239,7 @@ impl Transport {
         self.set_aside(now, handle, peer, role);
     }
 
-    pub(super) fn on_twin_frame(
+    fn on_twin_frame(
         &mut self,
         now: Now,
         handle: ConnectionHandle,
