@@ -62,8 +62,9 @@ type ValidatorSet struct {
 	SlotsPerTurn uint64 `json:"slots_per_turn,omitempty"`
 	// ProposersPerSlot is a number, or "all". Without it, a slot has one proposer.
 	ProposersPerSlot any `json:"proposers_per_slot,omitempty"`
-	// ToldProposers says that the chain names each proposer, with [Client.SetProposer].
-	ToldProposers bool        `json:"told_proposers"`
+	// ToldProposers is true if the chain names each proposer, with [Client.SetProposer]. A set that follows such a
+	// set must say true or false, and is refused if this is nil.
+	ToldProposers any         `json:"told_proposers,omitempty"`
 	Validators    []Validator `json:"validators"`
 }
 

@@ -79,13 +79,16 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 note!("{}: {}", problem.error, problem.message);
                 return Ok(BAD_CURSOR.into());
             }
-            Ending::Refused(problem) if problem.error == "unauthorized" => {
+            Ending::Refused(problem)
+                if matches!(&*problem.error, "unauthorized" | "left_set")
+                    || (once && problem.error != "stopped") =>
+            {
                 return Err(refusal(problem));
             }
             Ending::Refused(problem) => refusal(problem),
             Ending::Broken(error) => error,
         };
-        if reading.starts == 0 || once {
+        if reading.starts == 0 {
             return Err(error);
         } else if std::mem::replace(&mut noted_at, reading.starts) != reading.starts {
             note!("trying again: {error:#}");
@@ -142,7 +145,7 @@ impl Reading {
     fn show(&self, line: &FeedLine) -> Result<()> {
         if let (FeedLine::Block(block), Some(folder)) = (line, &self.out) {
             let path = folder.join(format!("{}-{}", block.slot, block.root));
-            crate::output::write(&path, &block.bytes).with_context(|| {
+            crate::output::write_whole(&path, &block.bytes).with_context(|| {
                 format!("cannot write {}; choose another --out", path.display())
             })?;
         }
