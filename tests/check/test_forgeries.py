@@ -463,6 +463,19 @@ def the_feed_skips_a_block(f):
     f.entries.remove(_fed(f)[0])
 
 
+@caught_by("the_feed_leaves_no_hole_unsaid")
+def an_outage_stands_for_a_retained_block(f):
+    first = _fed(f)[0]
+    first["line"] = {"type": "outage", "first_slot": 0, "last_slot": 10**6}
+
+
+@caught_by("a_cursor_is_refused_only_for_a_cause")
+def a_late_block_is_followed_by_an_expired_cursor(f):
+    second = _fed(f)[1]
+    second["line"]["late"] = True
+    f.add(second, line={"type": "error", "error": "cursor_expired"})
+
+
 @pytest.mark.parametrize(("forge", "name"), FORGERIES)
 def test_the_checker_judges(record, forge, name):
     forge(record)
