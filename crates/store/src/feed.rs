@@ -11,6 +11,7 @@ mod files;
 
 use std::collections::VecDeque;
 use std::fmt;
+use std::ops::Range;
 use std::str::FromStr;
 
 use swell_protocol::{BlockId, Slot};
@@ -89,7 +90,7 @@ pub enum FeedEntry {
     },
     /// This block's header had come, and the block had not.
     Gap(BlockId),
-    /// The node was away during these slots, until they had expired.
+    /// The node cannot say which blocks these slots had.
     Outage {
         /// The first of them.
         first: Slot,
@@ -99,6 +100,11 @@ pub enum FeedEntry {
 }
 
 impl FeedEntry {
+    /// The first slot that it is about.
+    pub fn first_slot(&self) -> Slot {
+        if let Self::Outage { first, .. } = *self { first } else { self.slot() }
+    }
+
     /// The last slot that it is about.
     pub fn slot(&self) -> Slot {
         match *self {
@@ -115,15 +121,15 @@ pub struct FeedLog {
     /// Each with the hash of the place after it.
     entries: VecDeque<(FeedEntry, u64)>,
     floor: Slot,
-    /// The node has heard of the blocks of all slots before this one, or the log says that it has not.
-    pub watched: Option<Slot>,
+    /// Each block of these slots has an entry, or has had one: its own, a gap or an outage.
+    pub complete: Option<Range<Slot>>,
 }
 
 impl FeedLog {
     /// An empty log. Its `id` must be random.
     pub fn new(id: u64) -> Self {
         let start = Cursor { log: id, count: 0, hash: 0 };
-        Self { start, entries: VecDeque::new(), floor: 0, watched: None }
+        Self { start, entries: VecDeque::new(), floor: 0, complete: None }
     }
 
     /// The place before the oldest entry.
@@ -168,12 +174,12 @@ impl FeedLog {
         self.entries.push_back((entry, hash));
     }
 
-    /// Drops so many of the oldest entries.
-    pub fn drop_oldest(&mut self, count: usize) {
-        for (entry, hash) in self.entries.drain(..count) {
+    /// Drops so many of the oldest entries, and raises the floor to `floor`.
+    pub fn drop_oldest(&mut self, count: usize, floor: Slot) {
+        for (_, hash) in self.entries.drain(..count) {
             self.start = Cursor { count: self.start.count + 1, hash, ..self.start };
-            self.floor = self.floor.max(entry.slot().saturating_add(1));
         }
+        self.floor = self.floor.max(floor);
     }
 
     fn place(&self, count: u64) -> Option<Cursor> {

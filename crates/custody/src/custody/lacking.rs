@@ -22,12 +22,19 @@ pub struct Lacking {
 
 impl Custody {
     /// What this node lacks. Unless `is_thorough`, it may leave out the blocks that have raised an event or are
-    /// partly on disk. A thorough answer reads the whole ledger.
-    pub fn lacking(&self, now: Time, members: &Membership, is_thorough: bool) -> Lacking {
+    /// partly on disk. A thorough answer reads the whole ledger. `lacks_set` says whether a slot's validator set may be
+    /// another than the one in use, by which a true header would seem to be out of turn.
+    pub fn lacking(
+        &self,
+        now: Time,
+        members: &Membership,
+        is_thorough: bool,
+        lacks_set: impl Fn(Slot) -> bool,
+    ) -> Lacking {
         let env = &self.env(now, members);
         let unjudged = self.custodian().unjudged(env);
         let (ledger, candidates) = (unjudged.ledger, unjudged.candidates);
-        let past = members.calendar().oldest_for_clients(members.slot())..members.slot();
+        let past = self.retained(now, members).oldest..members.slot();
         let is_lacking = |entry: &Entry, header: &Header| {
             entry.held().len() < entry.k()
                 && entry.accepted(header.id()).is_some()
@@ -42,7 +49,7 @@ impl Custody {
 
         let has_no_set = |it: &&Candidate| {
             !it.vouchers.is_empty()
-                && members.schedule_of(it.header.slot).is_none()
+                && (members.schedule_of(it.header.slot).is_none() || lacks_set(it.header.slot))
                 && ledger
                     .get(it.header.id().root)
                     .is_none_or(|entry| entry.accepted(it.header.id()).is_none())

@@ -25,6 +25,11 @@ impl Repairer {
         }
     }
 
+    /// When the last gap of this kind ended.
+    pub fn last_gap(&self, gap: Gap) -> Time {
+        self.catch_up.last(gap)
+    }
+
     /// True if readiness waits for the blocks that this peer is listing.
     pub fn awaits_list(&self, cx: &Env, peer: PeerId) -> bool {
         let read_at = self.lists.blocks.completed().get(&peer).copied();
@@ -113,12 +118,14 @@ impl Repairer {
         let deletions = &self.deletions;
         // Validators add up the stake behind each list, so give them only this disk's record of deletions.
         let deleted = if is_for_follower { deletions.before() } else { deletions.on_disk };
+        // Where a chain can outrun the time of its slots, the slot does not show what has been deleted.
+        let may_outrun = !members.follows_clock() && cx.config.retained_for().is_some();
         let coverage = Coverage {
             is_caught_up: self.knows_headers(cx)
                 && !self.may_lack_blocks(holdings)
                 && !cx.view.is_behind(members)
                 && (is_for_follower || !members.is_outside()),
-            deleted_before: if deleted > members.oldest_slot() { deleted } else { 0 },
+            deleted_before: if may_outrun || deleted > members.oldest_slot() { deleted } else { 0 },
             is_outside: cx.authority().is_outside(cx, &self.lists.blocks),
         };
         if coverage == Coverage::FULL { Sequel::End } else { Sequel::Limited { coverage } }

@@ -224,6 +224,9 @@ impl Driver {
             }
             self.handle(input);
         }
+        for fetch in self.feeder.fetches(self.engine.swarm()) {
+            self.handle(fetch);
+        }
     }
 
     /// Has the disk asked again for whatever it has refused.

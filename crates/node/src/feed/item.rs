@@ -90,7 +90,7 @@ pub enum GapReason {
     Lost,
 }
 
-/// Slots of which this node cannot say whether they had blocks. They expired while it was stopped or cut off, or it
+/// Slots of which this node cannot say whether they had blocks. They expired before it had heard of them, or it
 /// cannot judge their headers. In that case their blocks may still come.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "http", derive(utoipa::ToSchema))]

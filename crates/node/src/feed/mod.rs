@@ -10,28 +10,37 @@
 //! - each start enters all that custody has and the log lacks, so a crash cannot leave a block with no entry;
 //! - a reader gets only synced entries, so a crash cannot take back a cursor.
 //!
-//! No slot is passed in silence, because each header that the node has not refused reaches the order: by its event, or
-//! by the report of what the node [lacks](Lacking). It then leaves the order only as a block, a gap or an outage.
+//! No slot is passed in silence, because the log stores the slots for which it is complete, and [`coverage`] makes an
+//! outage of every other. A slot is complete once the node has [heard](hearing) of it, and each of its headers has left
+//! the order as a block, a gap or an outage. Each header that the node has not refused reaches the order: by its event,
+//! or by the report of what the node [lacks](Lacking). The [`fetcher`] gets the blocks that custody does not want whole.
 
+mod coverage;
+mod fetcher;
+mod hearing;
 mod item;
 mod order;
 mod reader;
+mod trimmer;
 mod writer;
 
 use std::collections::HashMap;
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{self, SyncSender};
+use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use rayon::ThreadPool;
 use swell_codec::Root;
-use swell_protocol::custody::{DiskNews, Lacking};
-use swell_protocol::{Header, Save, Slot, Swarm, Time};
+use swell_protocol::custody::{self, DiskNews, Lacking, Retained};
+use swell_protocol::{Header, Reason, Save, Slot, Swarm, Time};
 use swell_store::{FeedLog, Store};
 use tokio::sync::watch;
 
+use self::fetcher::{Fetcher, LEASE};
+use self::hearing::Hearing;
 #[cfg(feature = "http")]
 pub(crate) use self::item::text as cursor_text;
 pub use self::item::{FeedBlock, FeedGap, FeedItem, FeedOutage, GapReason};
@@ -55,20 +64,48 @@ enum Hint {
     Claim(Header),
     /// Chunks of this root have been synced.
     Chunks(Root),
-    Chain(Chain, Option<Lacking>),
-    /// A reader has come.
-    Reader,
+    Chain(Chain, Option<Report>),
+    /// Nothing but another round, as for a reader that has come.
+    Wake,
+}
+
+/// What the node has heard of.
+struct Report {
+    lacking: Lacking,
+    /// True if `lacking` makes up for all earlier hints.
+    is_thorough: bool,
+    /// With this report, the feed's thread has been sent every header of these slots since the last thorough one.
+    heard: Option<Range<Slot>>,
+}
+
+/// How much of the chain the node hears and has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Standing {
+    /// It may lack headers that its peers have.
+    #[default]
+    Unsure,
+    /// It lacks them for good, since validators no longer admit it.
+    Left,
+    /// It has the headers, and custody fetches what it has missed.
+    Refilling,
+    InStep,
+}
+
+impl Standing {
+    fn has_headers(self) -> bool {
+        matches!(self, Self::Refilling | Self::InStep)
+    }
 }
 
 /// Where the node stands in the chain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct Chain {
-    /// The first slot that peers still keep.
-    oldest: Slot,
+    retained: Retained,
     first_live: Slot,
     last_live: Slot,
-    /// True while the node may lack headers that its peers have, or is fetching the blocks that it has missed.
-    is_catching_up: bool,
+    /// True if no slot has several proposers.
+    has_one_proposer: bool,
+    standing: Standing,
 }
 
 /// What the feed's thread shows to readers.
@@ -81,6 +118,8 @@ struct Shown {
     /// Why the last use of the disk has failed.
     fault: Option<String>,
     chain: Chain,
+    /// No entry is about an earlier slot, but for an outage, and none will be.
+    lowest_slot: Slot,
     /// When the oldest header came whose block is neither in the log nor reported as a gap.
     unsettled_since: Option<Instant>,
     /// When the oldest block came that is on disk, and is held back from the log.
@@ -114,6 +153,12 @@ pub struct Feeder {
     ticked_at: Time,
     /// When the next report of what the node lacks is due.
     report_at: Time,
+    hearing: Hearing,
+    /// The roots that the feed's thread wants fetched. Each list replaces the last.
+    wanted: Receiver<Vec<Root>>,
+    fetcher: Fetcher,
+    /// When the running fetches are next renewed.
+    renew_at: Time,
     feed: Feed,
 }
 
@@ -132,7 +177,7 @@ impl Feeder {
     pub fn start(store: Arc<Store>, swarm: &Swarm) -> io::Result<Self> {
         let (hints, inbox) = mpsc::sync_channel(MAX_HINTS);
         let scans = Arc::new(Scans { of_disk: true.into(), of_ledger: true.into() });
-        let (hints, chain) = (Arc::new(hints), Chain::of(swarm, true));
+        let (hints, chain) = (Arc::new(hints), Chain::of(swarm));
         let (show, shown) = watch::channel(Shown { chain, ..Shown::default() });
         let readers = Arc::new(());
         let feed = Feed {
@@ -141,9 +186,23 @@ impl Feeder {
             readers: Arc::downgrade(&readers),
             coding: Arc::default(),
         };
-        let writer = Writer::new(store, show, readers, scans.clone());
-        let (saves, ticked_at, report_at) = (HashMap::new(), Time::ZERO, Time::ZERO);
-        let mut feeder = Self { hints, scans, saves, chain, ticked_at, report_at, feed };
+        let (want, wanted) = mpsc::sync_channel(1);
+        // A follower's custody fetches every block whole.
+        let want = (!swarm.is_follower()).then_some(want);
+        let writer = Writer::new(store, show, readers, scans.clone(), want);
+        let mut feeder = Self {
+            hints,
+            scans,
+            saves: HashMap::new(),
+            chain,
+            ticked_at: Time::ZERO,
+            report_at: Time::ZERO,
+            hearing: Hearing::Broken,
+            wanted,
+            fetcher: Fetcher::default(),
+            renew_at: Time::ZERO,
+            feed,
+        };
         feeder.tick(swarm);
         std::thread::Builder::new().name("swell-feed".into()).spawn(move || writer.run(&inbox))?;
         Ok(feeder)
@@ -155,20 +214,42 @@ impl Feeder {
 
     /// Must be called about once a second.
     pub fn tick(&mut self, swarm: &Swarm) {
-        let is_catching_up = swarm.doubt(swarm.now()).is_some() || swarm.is_refilling();
-        // The order holds nothing back once the node has caught up, so it must then know all that is lacking.
-        let has_caught_up = self.chain.is_catching_up && !is_catching_up;
-        let lacking = (has_caught_up || swarm.now() >= self.report_at).then(|| {
-            self.report_at = swarm.now() + LACKING_POLL;
-            swarm.lacking(self.scans.of_ledger.swap(false, Ordering::Relaxed))
-        });
-        (self.chain, self.ticked_at) = (Chain::of(swarm, is_catching_up), swarm.now());
-        self.hint(Hint::Chain(self.chain, lacking));
+        let chain = Chain::of(swarm);
+        // The order holds less back once the node has caught up, so it must then know all that is lacking.
+        let has_changed = std::mem::replace(&mut self.chain, chain).standing != chain.standing;
+        self.ticked_at = swarm.now();
+        // A thorough report reads the whole ledger, which is in vain while the queue is full.
+        if self.scans.of_ledger.load(Ordering::Relaxed) && self.hints.try_send(Hint::Wake).is_err()
+        {
+            return;
+        }
+        let report = (has_changed || swarm.now() >= self.report_at).then(|| self.report(swarm));
+        self.hint(Hint::Chain(chain, report));
+    }
+
+    fn report(&mut self, swarm: &Swarm) -> Report {
+        self.report_at = swarm.now() + LACKING_POLL;
+        let is_thorough = self.scans.of_ledger.swap(false, Ordering::Relaxed);
+        let heard = self.hearing.heard(self.chain.standing, self.chain.retained, is_thorough);
+        Report { lacking: swarm.lacking(is_thorough), is_thorough, heard }
+    }
+
+    /// What custody must be told so that the feed gets the blocks that it lacks. Must be called about once a second,
+    /// and after each save.
+    pub fn fetches(&mut self, swarm: &Swarm) -> Vec<custody::Input> {
+        let now = swarm.now();
+        self.wanted.try_iter().for_each(|roots| self.fetcher.want(roots));
+        let mut roots = self.fetcher.start(now, |root| swarm.lacked_bytes(root));
+        if now >= self.renew_at {
+            (roots, self.renew_at) = (self.fetcher.running().collect(), now + LEASE / 4);
+        }
+        roots.into_iter().map(|root| custody::Input::Fetch(root, now + LEASE)).collect()
     }
 
     pub fn on_header(&mut self, swarm: &Swarm, header: Header) {
         if header.slot > self.chain.last_live
-            || (self.chain.is_catching_up && swarm.now() - self.ticked_at >= CATCH_UP_POLL)
+            || (self.chain.standing != Standing::InStep
+                && swarm.now() - self.ticked_at >= CATCH_UP_POLL)
         {
             self.tick(swarm);
         }
@@ -201,9 +282,16 @@ impl Feeder {
 }
 
 impl Chain {
-    fn of(swarm: &Swarm, is_catching_up: bool) -> Self {
+    fn of(swarm: &Swarm) -> Self {
         let (first_live, last_live) = swarm.calendar().live(swarm.slot()).into_inner();
-        let oldest = swarm.calendar().oldest_for_clients(swarm.slot());
-        Self { oldest, first_live, last_live, is_catching_up }
+        let standing = match swarm.doubt(swarm.now()) {
+            Some(_) if swarm.cause_of_doubt(swarm.now()) == Reason::LeftSet => Standing::Left,
+            Some(_) => Standing::Unsure,
+            None if swarm.is_refilling() => Standing::Refilling,
+            None => Standing::InStep,
+        };
+        let epochs = swarm.live().members().epochs();
+        let has_one_proposer = epochs.iter().all(|epoch| !epoch.has_several_proposers());
+        Self { retained: swarm.retained(), first_live, last_live, has_one_proposer, standing }
     }
 }

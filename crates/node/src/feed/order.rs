@@ -4,10 +4,12 @@
 //! a little for the awaited blocks of lower slots, which are then reported as gaps, and come late if they come.
 //! A slot with a header that the node cannot judge is awaited likewise, and is reported as an outage. That names no
 //! block, since the header may be out of turn.
-//! A node that catches up holds all back for as long as old blocks keep coming, since it fetches them in no order.
+//!
+//! A node that is unsure of its headers holds all blocks back, since any slot may yet bring one. Once it has the headers,
+//! the blocks that it has *missed* are waited for as long as such blocks keep coming, since it fetches them in no order.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::{Duration, Instant};
 
 use swell_codec::Root;
@@ -15,39 +17,58 @@ use swell_protocol::custody::Lacking;
 use swell_protocol::{BlockId, Slot};
 use swell_store::{FeedEntry, FeedLog};
 
-use super::Chain;
+use super::coverage::Coverage;
+use super::{Chain, Report, Standing};
 
 /// How long a block waits for those of lower slots. It is the time in which a block is due.
 pub const HOLD: Duration = Duration::from_secs(2);
 /// How long an awaited block that holds up no other may take, and how long catching up may stand still.
 pub const PATIENCE: Duration = Duration::from_secs(10);
-/// A node that has not said where it stands for this long has been paused.
-const PAUSE: Duration = Duration::from_secs(3);
+
+/// A proposer's further roots for a slot are not fetched, as custody does not keep them either.
+const FETCHED_ROOTS_PER_SLOT: usize = 2;
 
 #[derive(Clone, Copy)]
-enum Pace {
-    InStep,
-    /// The node was last seen to get an old block, or began to catch up, at this time.
-    CatchingUp(Instant),
+struct Awaited {
+    since: Instant,
+    /// True if the block's time passed while the node was away.
+    is_missed: bool,
+}
+
+/// A time in which the node may lack headers.
+#[derive(Clone, Copy)]
+struct Absence {
+    since: Instant,
+    /// When the slots that have expired in it are next reported.
+    report_at: Instant,
 }
 
 pub struct Order {
-    awaited: BTreeMap<BlockId, Instant>,
+    awaited: BTreeMap<BlockId, Awaited>,
     /// The slots that have a header which the node cannot judge, and that no outage covers yet.
     unjudged: BTreeMap<Slot, Instant>,
     /// Each with its length.
     ready: BTreeMap<BlockId, (Instant, u64)>,
     given: BTreeSet<BlockId>,
+    /// The blocks that have been reported as gaps, and have not been given since.
     gaps: BTreeSet<BlockId>,
     outages: Vec<RangeInclusive<Slot>>,
     floor: Slot,
     /// The highest slot of which a block has been given.
     highest: Slot,
     chain: Chain,
-    chain_at: Instant,
-    pace: Pace,
-    watched: Option<Slot>,
-    outage: Option<FeedEntry>,
+    coverage: Coverage,
+    /// False until a thorough report has made up for the hints that came before this order.
+    has_all_hints: bool,
+    absence: Option<Absence>,
+    /// When the node last had its headers.
+    present_at: Option<Instant>,
+    /// When catching up last began or gained a block.
+    progress_at: Instant,
+    /// When custody last saved its part of a missed block.
+    part_at: Instant,
+    /// When a block last became ready, or was given.
+    block_at: Instant,
 }
 
 impl Order {
@@ -63,36 +84,64 @@ impl Order {
             floor: log.floor(),
             highest: log.floor().saturating_sub(1),
             chain: Chain::default(),
-            chain_at: now,
-            pace: Pace::CatchingUp(now),
-            watched: log.watched,
-            outage: None,
+            coverage: Coverage::new(log.complete.clone()),
+            has_all_hints: false,
+            absence: Some(Absence { since: now, report_at: now + PATIENCE }),
+            present_at: None,
+            progress_at: now,
+            part_at: now,
+            block_at: now,
         };
         log.entries().for_each(|entry| order.note(entry));
         order
     }
 
-    pub fn on_chain(&mut self, now: Instant, chain: Chain) {
-        let was_away = matches!(self.pace, Pace::CatchingUp(_)) || now - self.chain_at > PAUSE;
-        (self.chain, self.chain_at) = (chain, now);
-        if chain.is_catching_up {
-            // A new log's readers are told this oldest slot, so it must account for those that expire meanwhile.
-            self.watched.get_or_insert(chain.oldest);
-            if let Pace::InStep = self.pace {
-                self.pace = Pace::CatchingUp(now);
-            }
-            return;
+    pub fn on_chain(&mut self, now: Instant, chain: Chain, report: Option<Report>) {
+        self.chain = chain;
+        let heard = report.and_then(|Report { lacking, is_thorough, heard }| {
+            self.on_lacking(now, lacking);
+            self.has_all_hints |= is_thorough;
+            heard.filter(|_| self.has_all_hints)
+        });
+        match (chain.standing.has_headers(), self.absence) {
+            (false, None) => self.absence = Some(Absence { since: now, report_at: now + PATIENCE }),
+            (true, Some(_)) if heard.is_some() => self.on_return(now),
+            _ => {}
         }
-        self.pace = Pace::InStep;
-        if let Some(first) = self.watched.filter(|&first| was_away && first < chain.oldest) {
-            self.outage = Some(FeedEntry::Outage { first, last: chain.oldest - 1 });
+        if self.absence.is_none() {
+            self.present_at = Some(now);
         }
-        let unsettled = self.awaited.keys().take(1).chain(self.ready.keys().take(1));
-        let first_open = unsettled
-            .map(|block| block.slot)
-            .chain(self.unjudged.keys().take(1).copied())
-            .fold(chain.first_live, Slot::min);
-        self.watched = Some(first_open.max(chain.oldest));
+        if let Some(heard) = heard {
+            self.forget_false_slots();
+            self.begin();
+            self.coverage.cover(heard);
+        }
+    }
+
+    /// The node has its headers again. A brief doubt, as after a leap of the slot, has missed no block.
+    fn on_return(&mut self, now: Instant) {
+        self.absence = None;
+        if self.present_at.is_none_or(|at| now - at >= HOLD) {
+            let past = self.awaited.range_mut(..first_of(self.chain.first_live, [0; 32]));
+            past.for_each(|it| it.1.is_missed = true);
+            (self.progress_at, self.part_at) = (now, now);
+        }
+    }
+
+    /// Slots that have yet to begin were covered under a false slot, so their outages must be worked out again.
+    fn forget_false_slots(&mut self) {
+        let last_live = self.chain.last_live;
+        let false_outages = self.outages.extract_if(.., |it| *it.end() > last_live);
+        let first = false_outages.map(|it| *it.start()).fold(self.chain.retained.oldest, Slot::min);
+        if self.coverage.covered().is_some_and(|it| it.end > last_live.saturating_add(1)) {
+            self.coverage.retract(first);
+        }
+    }
+
+    /// Fixes the first slot of a new log. It takes in the disk's blocks, so the slots between those are reported.
+    pub fn begin(&mut self) {
+        let lowest = self.ready.keys().take(1).map(|block| block.slot);
+        self.coverage.begin(lowest.fold(self.chain.retained.oldest, Slot::min));
     }
 
     pub fn on_header(&mut self, now: Instant, block: BlockId) {
@@ -101,14 +150,31 @@ impl Order {
             && !self.ready.contains_key(&block)
             && !self.awaited.contains_key(&block)
         {
-            self.awaited.insert(block, now);
-            self.unjudged.remove(&block.slot);
+            let is_missed =
+                self.chain.standing == Standing::Refilling && block.slot < self.chain.first_live;
+            self.awaited.insert(block, Awaited { since: now, is_missed });
+            self.on_known(block);
         }
     }
 
-    /// Takes a report of what the node lacks from the slot `oldest` on. A slot that has expired unjudged stays so.
-    pub fn on_lacking(&mut self, now: Instant, oldest: Slot, lacking: Lacking) {
-        let Lacking { blocks, mut unjudged } = lacking;
+    /// Custody has saved too few of a block's chunks to rebuild it.
+    pub fn on_part(&mut self, now: Instant, block: BlockId) {
+        self.on_header(now, block);
+        if self.awaited.get(&block).is_some_and(|it| it.is_missed) {
+            (self.progress_at, self.part_at) = (now, now);
+        }
+    }
+
+    fn on_known(&mut self, block: BlockId) {
+        self.unjudged.remove(&block.slot);
+        if self.chain.has_one_proposer {
+            self.coverage.on_filled(block.slot);
+        }
+    }
+
+    /// Takes a report of what the node lacks of the retained slots. A slot that has expired unjudged stays so.
+    fn on_lacking(&mut self, now: Instant, lacking: Lacking) {
+        let (Lacking { blocks, mut unjudged }, oldest) = (lacking, self.chain.retained.oldest);
         blocks.into_iter().for_each(|block| self.on_header(now, block));
         self.unjudged.retain(|slot, _| *slot < oldest || unjudged.contains(slot));
         for outage in &self.outages {
@@ -123,16 +189,38 @@ impl Order {
         if self.has_passed(block) || self.ready.contains_key(&block) {
             return;
         }
-        if self.awaited.remove(&block).is_none() {
-            self.unjudged.remove(&block.slot);
+        let awaited = self.awaited.remove(&block);
+        if awaited.is_none() {
+            self.on_known(block);
         }
-        if let Pace::CatchingUp(at) = &mut self.pace
-            && block.slot < self.chain.first_live
-            && now < *at + PATIENCE
-        {
-            *at = now;
+        let is_progress = match self.absence {
+            // The first block after a silence may be the first of a catch-up.
+            Some(_) if now >= self.block_at + PATIENCE => true,
+            Some(_) => block.slot < self.chain.first_live && now < self.unsure_until(),
+            None => awaited.is_some_and(|it| it.is_missed),
+        };
+        if is_progress {
+            self.progress_at = now;
         }
+        self.block_at = now;
         self.ready.insert(block, (now, bytes));
+    }
+
+    /// The roots that must be fetched for the feed, in slot order. Custody's own part goes first, since readiness
+    /// waits for that.
+    pub fn wanted(&self, now: Instant, most: usize) -> Vec<Root> {
+        if self.absence.is_some()
+            || (self.chain.standing == Standing::Refilling && now < self.part_at + HOLD)
+        {
+            return Vec::new();
+        }
+        let retained = first_of(self.chain.retained.oldest, [0; 32])..;
+        let is_needed = |block: &&BlockId| self.rivals(**block).count() < FETCHED_ROOTS_PER_SLOT;
+        let missed = self.awaited.range(retained.clone()).filter(|it| it.1.is_missed);
+        let missed = missed.map(|it| it.0).filter(is_needed).take(most);
+        let gaps = self.gaps.range(retained).filter(is_needed).take(most);
+        let blocks = BTreeSet::from_iter(missed.chain(gaps));
+        blocks.into_iter().take(most).map(|block| block.root).collect()
     }
 
     /// The log has dropped its entries of the slots before this one.
@@ -145,22 +233,26 @@ impl Order {
 
     /// True if a live header of this slot shows that the log was written under a false clock or slot.
     pub fn is_contradicted_by(&self, slot: Slot) -> bool {
-        let Chain { oldest, first_live, last_live, .. } = self.chain;
-        let is_live = matches!(self.pace, Pace::InStep) && (first_live..=last_live).contains(&slot);
-        let far =
-            last_live.saturating_add((last_live - oldest).max(swell_protocol::RETAINED_SLOTS));
+        let Chain { retained, first_live, last_live, .. } = self.chain;
+        let is_live = self.absence.is_none() && (first_live..=last_live).contains(&slot);
+        let kept = last_live.saturating_sub(retained.oldest).max(swell_protocol::RETAINED_SLOTS);
+        let far = last_live.saturating_add(kept);
         is_live && (slot < self.floor || self.highest > far)
     }
 
-    /// The slot before which the log will lack nothing, once [`next`](Self::next) has given all that it has.
-    pub fn watched(&self) -> Option<Slot> {
-        self.watched
+    /// The slots for which the log is complete, once [`next`](Self::next) has given all that it has.
+    pub fn complete(&self) -> Option<Range<Slot>> {
+        let Range { start, end } = self.coverage.covered()?;
+        let unsettled = self.awaited.keys().take(1).chain(self.ready.keys().take(1));
+        let unsettled =
+            unsettled.map(|block| block.slot).chain(self.unjudged.keys().take(1).copied());
+        Some(start..unsettled.fold(end, Slot::min).max(start))
     }
 
     /// When the oldest block that has yet to be given or reported became known.
     pub fn unsettled_since(&self) -> Option<Instant> {
-        let awaited = self.awaited.range(..self.first_early()).map(|it| it.1);
-        awaited.chain(self.unjudged.values()).copied().chain(self.held_since()).min()
+        let awaited = self.awaited.range(..self.first_early()).map(|it| it.1.since);
+        awaited.chain(self.unjudged.values().copied()).chain(self.held_since()).min()
     }
 
     /// When the oldest block that is ready and has yet to be given became so.
@@ -170,41 +262,78 @@ impl Order {
 
     /// The next entry for the log, or else the time at which there may be one.
     pub fn next(&mut self, now: Instant) -> Result<FeedEntry, Option<Instant>> {
-        if let Some(outage) = self.outage.take() {
-            self.note(outage);
-            return Ok(outage);
-        }
-        if let Pace::CatchingUp(at) = self.pace
-            && now < at + PATIENCE
-        {
-            return Err(Some(at + PATIENCE));
-        }
-        let ready = self.ready.range(..self.first_early()).next();
-        let entry = match (self.first_lacking(), ready) {
-            (lacking, Some((&block, &(_, bytes))))
-                if self.is_late(block) || lacking.is_none_or(|it| it.0 >= block.slot) =>
-            {
-                FeedEntry::Block { block, bytes, is_late: self.is_late(block) }
+        let entry = self.due(now);
+        if let Some(absence) = &mut self.absence {
+            // Whatever keeps the node from its headers may last, so the slots that expire meanwhile are reported: before
+            // an entry leaps over them, and otherwise ever more rarely.
+            let expired_before = self.chain.retained.expired_before;
+            let is_leap = entry.is_ok() && self.highest < expired_before;
+            let is_time = now >= absence.report_at;
+            if is_time {
+                absence.report_at = now + PATIENCE.max((now - absence.since) / 4);
             }
-            (Some((slot, since, block)), _) => {
-                let held = self.held_since().map(|it| it + HOLD);
-                let due = held.into_iter().fold(since + PATIENCE, Instant::min);
-                if now < due {
-                    return Err(Some(due));
-                }
-                block.map_or_else(|| self.outage_from(slot), FeedEntry::Gap)
+            // The disk's older blocks go first, and each is an entry that leaps.
+            let end = entry.map_or(expired_before, |it| it.first_slot().min(expired_before));
+            if is_leap || (is_time && self.coverage.covered().is_some()) {
+                self.begin();
+                self.coverage.cover(end..end);
             }
-            (None, _) => return Err(None),
-        };
+        }
+        let outage = self.coverage.take_outage().map(RangeInclusive::into_inner);
+        let entry = outage.map_or(entry, |(first, last)| Ok(FeedEntry::Outage { first, last }))?;
+        self.begin();
         self.note(entry);
+        if let FeedEntry::Block { .. } = entry {
+            self.block_at = now;
+        }
         Ok(entry)
     }
 
+    /// The next entry for a header, or else the time at which there may be one.
+    fn due(&self, now: Instant) -> Result<FeedEntry, Option<Instant>> {
+        let ready = self.ready.range(..self.first_early()).next();
+        // To hold a block back is in vain if it is late already, or is about to be deleted.
+        let first_held = self.highest.max(self.chain.retained.deletable_before);
+        let is_held = |block: &BlockId| block.slot >= first_held && now < self.unsure_until();
+        if self.absence.is_some() && ready.is_none_or(|it| is_held(it.0)) {
+            return Err(ready.map(|_| self.unsure_until()));
+        }
+        match (self.first_lacking(), ready) {
+            (lacking, Some((&block, &(_, bytes))))
+                if self.is_late(block) || lacking.is_none_or(|it| it.0 >= block.slot) =>
+            {
+                Ok(FeedEntry::Block { block, bytes, is_late: self.is_late(block) })
+            }
+            (Some((slot, Awaited { since, is_missed }, block)), _) => {
+                let due = if is_missed && slot >= self.chain.retained.oldest {
+                    since.max(self.progress_at) + PATIENCE
+                } else if is_missed && ready.is_some_and(|it| it.0.slot < first_held) {
+                    now
+                } else {
+                    let held = self.held_since().map(|it| it + HOLD);
+                    held.into_iter().fold(since + PATIENCE, Instant::min)
+                };
+                if now < due {
+                    return Err(Some(due));
+                }
+                Ok(block.map_or_else(|| self.outage_from(slot), FeedEntry::Gap))
+            }
+            (None, _) => Err(None),
+        }
+    }
+
+    /// Until this time, a node that is unsure of its headers holds all blocks back.
+    fn unsure_until(&self) -> Instant {
+        self.absence.map_or(self.progress_at, |it| it.since.max(self.progress_at)) + PATIENCE
+    }
+
     /// The lowest slot that is waited for, since when, and the awaited block unless the slot is unjudged.
-    fn first_lacking(&self) -> Option<(Slot, Instant, Option<BlockId>)> {
+    fn first_lacking(&self) -> Option<(Slot, Awaited, Option<BlockId>)> {
         let awaited = self.awaited.range(..self.first_early()).take(1);
-        let awaited = awaited.map(|(&block, &since)| (block.slot, since, Some(block)));
-        let unjudged = self.unjudged.iter().take(1).map(|(&slot, &since)| (slot, since, None));
+        let awaited = awaited.map(|(&block, &wait)| (block.slot, wait, Some(block)));
+        let is_missed = self.chain.standing == Standing::Refilling;
+        let unjudged = self.unjudged.iter().take(1);
+        let unjudged = unjudged.map(|(&slot, &since)| (slot, Awaited { since, is_missed }, None));
         awaited.chain(unjudged).min_by_key(|it| it.0)
     }
 
@@ -225,6 +354,7 @@ impl Order {
         match entry {
             FeedEntry::Block { block, .. } => {
                 self.ready.remove(&block);
+                self.gaps.remove(&block);
                 self.given.insert(block);
                 self.highest = self.highest.max(block.slot);
             }
@@ -245,10 +375,15 @@ impl Order {
     }
 
     fn is_late(&self, block: BlockId) -> bool {
-        let rival = self.given.range(first_of(block.slot, block.proposer.0)..).next();
         block.slot < self.highest
             || self.gaps.contains(&block)
-            || rival.is_some_and(|it| (it.slot, it.proposer) == (block.slot, block.proposer))
+            || self.rivals(block).next().is_some()
+    }
+
+    /// The blocks that have been given for this one's proposer and slot.
+    fn rivals(&self, block: BlockId) -> impl Iterator<Item = &BlockId> {
+        let later = self.given.range(first_of(block.slot, block.proposer.0)..);
+        later.take_while(move |it| (it.slot, it.proposer) == (block.slot, block.proposer))
     }
 
     /// Blocks from this one on wait for their slots. They would make all others late.
@@ -262,5 +397,7 @@ fn first_of(slot: Slot, key: [u8; 32]) -> BlockId {
     BlockId { slot, proposer: swell_protocol::PublicKey(key), root: Root::from_bytes([0; 32]) }
 }
 
+#[cfg(test)]
+mod properties;
 #[cfg(test)]
 mod tests;

@@ -8,13 +8,14 @@ use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesOrdered;
 use swell_codec::{Root, Verdict};
-use swell_protocol::{BlockId, BlockQuery, Slot};
+use swell_protocol::{BlockId, BlockQuery, Reason, Slot};
 use swell_store::{Cursor, CursorError, FeedEntry, Store};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::order::{HOLD, PATIENCE};
-use super::{FeedBlock, FeedGap, FeedItem, FeedOutage, GapReason, Hint, Shown};
+use super::trimmer::{Front, is_deleted};
+use super::{FeedBlock, FeedGap, FeedItem, FeedOutage, GapReason, Hint, Shown, Standing};
 use crate::driver::crew::pool;
 use crate::error::Error;
 use crate::handle::{DISK_PATIENCE, MAX_FEEDING, Node, Outcome, RETRY_PAUSE};
@@ -55,6 +56,9 @@ pub struct FeedReader {
     shown: watch::Receiver<Shown>,
     from_slot: Slot,
     oldest_slot: Slot,
+    /// No entry that this reader has yet to look at is about an earlier slot. It is absent if the request has a cursor.
+    /// Only such a reader is refused when the log's front has passed it; any other gets an outage.
+    unread_from: Option<Slot>,
     end: End,
     /// The place before the next item.
     cursor: Cursor,
@@ -75,7 +79,7 @@ impl Node {
         let (feed, began) = (&self.0.feed, Instant::now());
         let _presence = feed.readers.upgrade().ok_or(Error::Stopped)?;
         // A thread whose queue is full needs no waking.
-        feed.hints.upgrade().ok_or(Error::Stopped)?.try_send(Hint::Reader).ok();
+        feed.hints.upgrade().ok_or(Error::Stopped)?.try_send(Hint::Wake).ok();
         let mut shown = feed.shown.clone();
         let has_looked = shown.wait_for(|it| it.as_of >= Some(began) || it.fault.is_some());
         let has_looked = timeout(DISK_PATIENCE, async { has_looked.await.is_ok() });
@@ -90,10 +94,12 @@ impl Node {
         let began = shown.borrow().as_of.map_or(began, |it| it.max(began));
         if !request.follow {
             let is_settled = |it: &Shown| it.unsettled_since.is_none_or(|since| since > began);
-            let hold = if shown.borrow().chain.is_catching_up { PATIENCE } else { HOLD };
+            let hold =
+                if shown.borrow().chain.standing == Standing::InStep { HOLD } else { PATIENCE };
             _ = timeout(hold + SETTLING, async { shown.wait_for(is_settled).await.is_ok() }).await;
         }
-        let (cursor, oldest_slot) = shown.borrow().opening(request)?;
+        let (cursor, oldest_slot) =
+            shown.borrow().opening(request, |block| self.has_deleted(block))?;
         let end = if request.follow { End::Never } else { End::AfterBlocksOf(began) };
         let end = shown.borrow().settle(end);
         Ok(FeedReader {
@@ -101,6 +107,7 @@ impl Node {
             shown,
             from_slot: request.from_slot,
             oldest_slot,
+            unread_from: request.after.is_none().then_some(0),
             end,
             cursor,
             looked: cursor,
@@ -108,6 +115,10 @@ impl Node {
             ahead_bytes: 0,
             _presence,
         })
+    }
+
+    fn has_deleted(&self, block: BlockId) -> bool {
+        self.0.store.upgrade().is_some_and(|store| store.has_deleted_block(block))
     }
 
     /// The item for an entry. A block that the disk has lost is waited for, since custody fetches it again. It is a gap
@@ -132,13 +143,25 @@ impl Node {
         let (is_trusted, evidence_patience) = (false, Some(Duration::ZERO));
         let get = BlockQuery { is_trusted, evidence_patience, ..BlockQuery::new(root, Some(slot)) };
         // A get finds the newest block in memory. But gets of others go one at a time, and 10 ms apart.
-        let mut read = if is_newest { None } else { self.rebuild(root).await };
-        let mut unready_at = Instant::now();
+        let mut read = match is_newest || self.has_deleted(block) {
+            true => None,
+            false => self.rebuild(root).await,
+        };
+        let (mut unready_at, mut is_first) = (Instant::now(), true);
         loop {
+            let chain = self.0.feed.shown.borrow().chain;
             let outcome = match read.take() {
                 Some(outcome) => Ok(outcome),
+                None if is_deleted(block, &chain, |it| self.has_deleted(it)) => {
+                    Ok(Outcome::Expired)
+                }
+                // A get says *expired* only at its deadline, and the block may have gone since the last news of the chain.
+                None if is_first && self.has_deleted(block) => {
+                    self.look_for(get, Duration::ZERO).await
+                }
                 None => self.look_for(get, HOLD).await,
             };
+            is_first = false;
             match outcome {
                 Ok(Outcome::Available(bytes)) => {
                     let block_bytes = bytes.len() as u64;
@@ -153,7 +176,10 @@ impl Node {
                 _ if !self.readiness().await.is_ok_and(|it| it.is_ok()) => {
                     unready_at = Instant::now()
                 }
-                Ok(Outcome::Missing) if unready_at.elapsed() >= PATIENCE => {
+                // A node never calls a block *missing* that it has confirmed, and goes on seeking it.
+                Ok(Outcome::Missing) | Err(Error::CatchingUp(Reason::Refilling))
+                    if unready_at.elapsed() >= PATIENCE =>
+                {
                     return gap(block, GapReason::Lost);
                 }
                 _ => {}
@@ -190,22 +216,39 @@ impl Shown {
         }
     }
 
-    /// Where a reader begins, and the oldest slot.
-    fn opening(&self, request: FeedRequest) -> Result<(Cursor, Slot), Error> {
+    /// True if no entry will follow this place, since the node hears of no more blocks.
+    fn has_ended_at(&self, cursor: Cursor) -> bool {
+        self.chain.standing == Standing::Left
+            && self.held_since.is_none()
+            && self.log.as_ref().is_some_and(|log| log.end() == cursor)
+    }
+
+    /// Where a reader begins, and the oldest slot. One that has no cursor begins at the first entry that is not over.
+    fn opening(
+        &self,
+        request: FeedRequest,
+        has_deleted: impl Fn(BlockId) -> bool,
+    ) -> Result<(Cursor, Slot), Error> {
         let log = self.log.as_ref().zip(self.synced);
         let Some((log, synced)) = log.filter(|(log, synced)| log.start().count() <= *synced) else {
             let cause = self.fault.as_deref().unwrap_or("it is not synced yet");
             return Err(Error::FeedUnavailable(io::Error::other(cause)));
         };
-        let mut cursor = request.after.unwrap_or(log.start());
+        let front = Front::of(log, synced, &self.chain, has_deleted);
+        let mut cursor = request.after.unwrap_or(front.cursor);
         let entries = log.after(cursor)?.take_while(|it| it.1.count() <= synced);
         cursor = entries
             .take_while(|it| it.0.slot() < request.from_slot)
             .last()
             .map_or(cursor, |it| it.1);
-        let blocks = log.entries().filter(|entry| matches!(entry, FeedEntry::Block { .. }));
-        let lowest = blocks.map(|entry| entry.slot()).fold(self.chain.oldest, Slot::min);
-        Ok((cursor, lowest.max(log.floor())))
+        let blocks = log
+            .after(front.cursor)?
+            .map(|it| it.0)
+            .filter(|entry| matches!(entry, FeedEntry::Block { .. }));
+        let lowest = blocks.map(|entry| entry.slot()).fold(self.chain.retained.oldest, Slot::min);
+        let first_complete =
+            log.complete.as_ref().map_or(self.chain.retained.oldest, |it| it.start);
+        Ok((cursor, lowest.max(first_complete).max(front.floor)))
     }
 }
 
@@ -222,8 +265,9 @@ impl FeedReader {
 
     /// The next item. There is none once a reader that does not follow has had all. Cancelling it loses nothing.
     ///
-    /// A reader that has fallen behind by the retention gets [`Error::Cursor`]. One that does not follow gets
-    /// [`Error::FeedUnavailable`] in place of its end, if the disk refuses to sync the entries that it is owed.
+    /// A reader that has fallen behind by the retention gets [`Error::Cursor`], or an outage if its request had no
+    /// cursor. One that does not follow gets [`Error::FeedUnavailable`] in place of its end, if the disk refuses to sync
+    /// the entries that it is owed. One that follows a validator whose last set has expired gets [`Error::LeftSet`].
     pub async fn next(&mut self) -> Result<Option<FeedItem>, Error> {
         loop {
             // What is under way comes before the error.
@@ -239,6 +283,8 @@ impl FeedReader {
                     } else if let Some(fault) = self.shown.borrow().fault.as_deref() {
                         return Err(Error::FeedUnavailable(io::Error::other(fault)));
                     }
+                } else if self.shown.borrow().has_ended_at(self.looked) {
+                    return Err(Error::LeftSet);
                 }
             }
             let (item, bytes) = tokio::select! {
@@ -252,6 +298,7 @@ impl FeedReader {
                 Ok(item) => self.cursor = item.cursor(),
                 // Another call must begin with the same entry.
                 Err(_) => {
+                    self.unread_from = self.unread_from.and(Some(0));
                     (self.looked, self.ahead, self.ahead_bytes) =
                         (self.cursor, FuturesOrdered::new(), 0)
                 }
@@ -266,7 +313,20 @@ impl FeedReader {
         self.end = shown.settle(self.end);
         let synced = shown.synced.unwrap_or(0);
         let end = if let End::At(end) = self.end { end.min(synced) } else { synced };
-        let entries = shown.log.as_ref().ok_or(CursorError::Unknown)?.after(self.looked)?;
+        let log = shown.log.as_ref().ok_or(CursorError::Unknown)?;
+        if let Some(unread_from) = &mut self.unread_from {
+            let first_slot = (*unread_from).max(self.oldest_slot).max(self.from_slot);
+            *unread_from = shown.lowest_slot;
+            if let Err(CursorError::Expired { oldest_slot }) = log.after(self.looked) {
+                self.looked = log.start();
+                if first_slot < oldest_slot {
+                    let (last_slot, cursor) = (oldest_slot - 1, self.looked);
+                    let outage = FeedItem::Outage(FeedOutage { first_slot, last_slot, cursor });
+                    self.ahead.push_back(Box::pin(async { (Ok(outage), 0) }));
+                }
+            }
+        }
+        let entries = log.after(self.looked)?;
         for (entry, cursor) in entries.take_while(|it| it.1.count() <= end) {
             let bytes = if let FeedEntry::Block { bytes, .. } = entry { bytes } else { 0 };
             let count = self.ahead.len();

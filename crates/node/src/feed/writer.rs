@@ -6,21 +6,28 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender};
 use std::time::{Duration, Instant};
 
+use swell_codec::Root;
 use swell_protocol::Header;
-use swell_store::{FeedEntry, FeedFiles, FeedLog, Store};
+use swell_store::{FeedFiles, FeedLog, Store};
 use tokio::sync::watch;
 
 use super::order::Order;
-use super::{Chain, Hint, MAX_HINTS, Scans, Shown};
+use super::trimmer::{Trimmer, lowest_slot};
+use super::{Hint, MAX_HINTS, Scans, Shown};
 
 /// How often expired entries are dropped, an unread log is written, and a disk that has failed is tried again.
 const CHORE_GAP: Duration = Duration::from_secs(1);
 
-/// The record of the watched slot may lag by one part in this many of the retention, so an idle chain writes little.
-const WATCHED_PARTS: u64 = 16;
+/// The record of the complete slots may lag by one part in this many of the retention, so an idle chain writes little.
+const COMPLETE_PARTS: u64 = 16;
+
+/// The lacking blocks are fetched until this long after the last reader has gone, for readers that poll or restart.
+const IN_USE: Duration = Duration::from_secs(600);
+/// The network thread is told of so many of them, which outlasts the time until the next list.
+const MAX_WANTED: usize = 1024;
 
 pub struct Writer {
     store: Arc<Store>,
@@ -29,6 +36,11 @@ pub struct Writer {
     readers: Arc<()>,
     scans: Arc<Scans>,
     salt: u64,
+    trimmer: Trimmer,
+    /// Takes the roots that must be fetched for the feed, unless custody fetches all.
+    want: Option<SyncSender<Vec<Root>>>,
+    /// When the feed last had a reader.
+    read_at: Option<Instant>,
 }
 
 fn random() -> u64 {
@@ -41,8 +53,10 @@ impl Writer {
         shown: watch::Sender<Shown>,
         readers: Arc<()>,
         scans: Arc<Scans>,
+        want: Option<SyncSender<Vec<Root>>>,
     ) -> Self {
-        Self { files: store.feed_files(), store, shown, readers, scans, salt: random() }
+        let (files, trimmer) = (store.feed_files(), Trimmer::default());
+        Self { files, store, shown, readers, scans, salt: random(), trimmer, want, read_at: None }
     }
 
     /// Runs until the network thread has dropped its end.
@@ -56,19 +70,24 @@ impl Writer {
                 return self.flush(false);
             }
             let now = Instant::now();
+            // A new log must have the disk's blocks before its first slot is fixed.
+            self.scan(&mut order, now);
             for hint in first.into_iter().chain(inbox.try_iter().take(MAX_HINTS)) {
                 self.on_hint(&mut order, now, hint);
             }
-            if self.scans.of_disk.swap(false, Ordering::Relaxed) {
-                offer(&mut order, now, self.store.whole_blocks(None));
+            self.scan(&mut order, now);
+            let is_read = Arc::strong_count(&self.readers) > 1;
+            if is_read {
+                self.read_at = Some(now);
+                order.begin();
             }
             entry_at = self.enter(&mut order, now);
             let are_chores_due = now >= chores_at;
             if are_chores_due {
                 chores_at = now + CHORE_GAP;
                 self.drop_expired(&mut order);
+                self.ask_for_blocks(&order, now);
             }
-            let is_read = Arc::strong_count(&self.readers) > 1;
             if are_chores_due || (is_read && self.shown.borrow().fault.is_none()) {
                 self.flush(is_read);
             }
@@ -104,10 +123,28 @@ impl Writer {
         let synced = log.as_ref().map(|log| log.end().count());
         let log = log.unwrap_or_else(|| FeedLog::new(random()));
         let mut order = Order::new(Instant::now(), &log);
-        order.on_chain(Instant::now(), self.shown.borrow().chain);
-        self.shown.send_modify(|it| (it.log, it.synced, it.fault) = (Some(log), synced, None));
+        order.on_chain(Instant::now(), self.shown.borrow().chain, None);
+        self.shown.send_modify(|it| {
+            it.lowest_slot = lowest_slot(&log);
+            (it.log, it.synced, it.fault) = (Some(log), synced, None);
+        });
+        self.trimmer = Trimmer::default();
         self.scans.request();
         order
+    }
+
+    /// Looks through the disk's blocks, if hints of them may have been lost.
+    fn scan(&self, order: &mut Order, now: Instant) {
+        if self.scans.of_disk.swap(false, Ordering::Relaxed) {
+            offer(order, now, self.store.whole_blocks(None));
+        }
+    }
+
+    fn ask_for_blocks(&self, order: &Order, now: Instant) {
+        let Some(want) = &self.want else { return };
+        let is_in_use = self.read_at.is_some_and(|at| now - at < IN_USE);
+        // A list that finds the last one untaken is followed by another.
+        want.try_send(order.wanted(now, if is_in_use { MAX_WANTED } else { 0 })).ok();
     }
 
     fn on_hint(&mut self, order: &mut Order, now: Instant, hint: Hint) {
@@ -124,14 +161,13 @@ impl Writer {
             Hint::Claim(header) if self.store.is_whole(header.id().root) => {
                 offer(order, now, [header])
             }
-            Hint::Claim(header) => order.on_header(now, header.id()),
+            Hint::Claim(header) => order.on_part(now, header.id()),
             Hint::Chunks(root) => offer(order, now, self.store.whole_blocks(Some(root))),
-            Hint::Chain(chain, lacking) => {
-                lacking.into_iter().for_each(|it| order.on_lacking(now, chain.oldest, it));
-                order.on_chain(now, chain);
+            Hint::Chain(chain, report) => {
+                order.on_chain(now, chain, report);
                 self.change(|shown| shown.chain = chain);
             }
-            Hint::Reader => {}
+            Hint::Wake => {}
         }
     }
 
@@ -146,36 +182,35 @@ impl Writer {
         };
         self.change(|Shown { log, chain, .. }| {
             let Some(log) = log else { return };
-            let step = (chain.last_live - chain.oldest) / WATCHED_PARTS;
-            let has_moved =
-                log.watched.zip(order.watched()).is_none_or(|(a, b)| a.abs_diff(b) > step);
-            if has_moved || !entries.is_empty() {
-                log.watched = order.watched();
+            let step = chain.last_live.saturating_sub(chain.retained.oldest) / COMPLETE_PARTS;
+            let complete = order.complete();
+            let may_lag = log.complete.as_ref().zip(complete.as_ref()).is_some_and(|(old, new)| {
+                old.start == new.start && new.end.checked_sub(old.end).is_some_and(|it| it <= step)
+            });
+            if !may_lag || !entries.is_empty() {
+                log.complete = complete;
             }
             entries.into_iter().for_each(|entry| log.push(entry, self.salt));
         });
         next_at
     }
 
-    /// Drops the oldest entries, as far as custody has deleted their blocks. An outage goes only with a later entry,
-    /// since its slots have expired from the start.
-    fn drop_expired(&self, order: &mut Order) {
-        let count = {
-            let Shown { log, chain: Chain { oldest, .. }, .. } = &*self.shown.borrow();
-            let is_over = |entry: &FeedEntry| match entry {
-                FeedEntry::Block { block, .. } if self.store.may_have_block(*block) => false,
-                entry => entry.slot() < *oldest,
-            };
-            let over = log.iter().flat_map(FeedLog::entries).take_while(is_over).zip(1..);
-            over.filter(|it| !matches!(it.0, FeedEntry::Outage { .. })).last().map(|it| it.1)
+    /// Drops the oldest entries, as far as custody has deleted their blocks.
+    fn drop_expired(&mut self, order: &mut Order) {
+        let due = {
+            let Shown { log, chain, .. } = &*self.shown.borrow();
+            let has_deleted = |block| self.store.has_deleted_block(block);
+            log.as_ref().and_then(|log| self.trimmer.due(log, chain, has_deleted))
         };
-        let Some(count) = count else { return };
+        let Some((count, floor)) = due else { return };
         self.change(|shown| {
             if let Some(log) = &mut shown.log {
-                log.drop_oldest(count);
+                log.drop_oldest(count, floor);
                 order.on_floor(log.floor());
             }
         });
+        let lowest = self.shown.borrow().log.as_ref().map_or(0, lowest_slot);
+        self.change(|shown| shown.lowest_slot = lowest);
     }
 
     /// Writes what the files lack. With `must_sync`, readers get it.

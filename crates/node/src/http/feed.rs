@@ -69,7 +69,8 @@ pub enum FeedLine {
         #[schema(value_type = String)]
         cursor: Cursor,
     },
-    /// The last line of a feed that cannot go on, such as `cursor_expired` for a reader that has fallen behind.
+    /// The last line of a feed that cannot go on, such as `cursor_expired` for a reader that has fallen behind,
+    /// or `left_set` at a validator that has left.
     Error(Problem),
 }
 

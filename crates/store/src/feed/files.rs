@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -30,8 +31,11 @@ struct Frame {
     /// The number of entries that have been dropped.
     dropped: u64,
     floor: Slot,
+    /// The end of the complete slots.
     watched: Option<Slot>,
     entries: List<(FeedEntry, u64), FRAME_ENTRIES>,
+    /// The first of the complete slots. The frames of release 0.2.0 end before it.
+    first: Option<Slot>,
 }
 
 /// What the files lack of a log. It is a copy, so that the log need not be locked while the disk works.
@@ -39,7 +43,7 @@ pub struct FeedUpdate {
     frames: Vec<Frame>,
     dropped: u64,
     end: Cursor,
-    watched: Option<Slot>,
+    complete: Option<Range<Slot>>,
 }
 
 /// The file that is being appended to.
@@ -58,8 +62,8 @@ pub struct FeedFiles {
     /// Each file that has been read or written, and the count of the log's entries at its end.
     ends: BTreeMap<u64, u64>,
     tail: Option<Tail>,
-    /// How far the files have the log, and their record of the watched slot.
-    written: Option<(Cursor, Option<Slot>)>,
+    /// How far the files have the log, and their record of the complete slots.
+    written: Option<(Cursor, Option<Range<Slot>>)>,
     /// The number of dropped entries that the files know of.
     dropped: u64,
 }
@@ -72,7 +76,7 @@ impl FeedFiles {
     /// Syncs the files and reads the log. There is none if the directory has none, or only a damaged one.
     /// After an error it must be called again, before anything is written.
     pub fn read(&mut self) -> io::Result<Option<FeedLog>> {
-        let (mut log, mut dropped) = (None, 0);
+        let (mut log, mut dropped, mut first) = (None, 0, None);
         for number in self.numbers()? {
             let (name, mut at) = (name(number), 0);
             let file = self.disk.open(&name)?;
@@ -82,7 +86,7 @@ impl FeedFiles {
             while let Some(payload) = self.seal.read(&*file, &name, at)? {
                 at += Seal::framed_bytes(payload.len()) as u64;
                 let Ok(frame) = Frame::decoded(&payload) else { break };
-                dropped = frame.dropped;
+                (dropped, first) = (frame.dropped, frame.first);
                 log = Some(frame.applied_to(log));
             }
             self.ends.insert(number, log.as_ref().map_or(0, |log: &FeedLog| log.end().count));
@@ -95,35 +99,45 @@ impl FeedFiles {
             tracing::warn!("the feed's log is damaged, so its readers must resume by slot");
             return Ok(None);
         }
-        log.drop_oldest((dropped - log.start.count) as usize);
-        (self.written, self.dropped) = (Some((log.end(), log.watched)), dropped);
+        log.drop_oldest((dropped - log.start.count) as usize, log.floor);
+        if let (None, Some(end)) = (first, log.complete.as_ref().map(|it| it.end)) {
+            let lowest = log.entries().map(|it| it.first_slot()).fold(end, Slot::min);
+            log.complete = Some(if dropped > 0 { log.floor.min(lowest) } else { lowest }..end);
+        }
+        (self.written, self.dropped) = (Some((log.end(), log.complete.clone())), dropped);
         Ok(Some(log))
     }
 
     /// What has to be written for the files to have all of `log`, if anything.
     pub fn update(&self, log: &FeedLog) -> Option<FeedUpdate> {
-        let (end, dropped, floor, watched) = (log.end(), log.start.count, log.floor, log.watched);
-        if self.written == Some((end, watched)) && self.dropped == dropped {
+        let (end, dropped, floor) = (log.end(), log.start.count, log.floor);
+        let complete = log.complete.clone();
+        if self.written == Some((end, complete.clone())) && self.dropped == dropped {
             return None;
         }
-        let known = self.written.map(|it| it.0).filter(|&it| log.place(it.count) == Some(it));
+        let known = self.written.as_ref().filter(|it| log.place(it.0.count) == Some(it.0));
+        // A crash can keep only the first frames, so only the last may call further slots complete.
+        let earlier = known.and_then(|it| Some(it.1.as_ref()?.end)).unwrap_or(0);
+        let (known, first) = (known.map(|it| it.0), complete.as_ref().map(|it| it.start));
         let mut after = known.unwrap_or(log.start);
         let mut frames = Vec::new();
         while frames.is_empty() || after != end {
             let entries = log.entries.range((after.count - dropped) as usize..);
             let entries = List(Vec::from_iter(entries.take(FRAME_ENTRIES).copied()));
             let next = log.place(after.count + entries.0.len() as u64).expect("they are the log's");
-            frames.push(Frame { after, dropped, floor, watched, entries });
+            let most = if next == end { Slot::MAX } else { earlier };
+            let watched = complete.as_ref().map(|it| it.end.min(most).max(it.start));
+            frames.push(Frame { after, dropped, floor, watched, entries, first });
             after = next;
         }
-        Some(FeedUpdate { frames, dropped, end, watched })
+        Some(FeedUpdate { frames, dropped, end, complete })
     }
 
     /// Writes an update. It syncs only when a file is full or can be deleted.
     pub fn write(&mut self, update: FeedUpdate) -> io::Result<()> {
         self.append(&update).inspect_err(|_| self.give_up_tail())?;
         let is_whole = update.frames[0].after.count == update.dropped;
-        (self.written, self.dropped) = (Some((update.end, update.watched)), update.dropped);
+        (self.written, self.dropped) = (Some((update.end, update.complete)), update.dropped);
         let tail = self.tail.as_ref().expect("it has just been written");
         let (number, room) =
             (tail.number, (update.end.count - update.dropped) * FILE_BYTES_PER_ENTRY);
@@ -151,7 +165,7 @@ impl FeedFiles {
             let synced = tail.file.sync().and_then(|()| names());
             synced.map(|()| tail.synced_bytes = tail.bytes).inspect_err(|_| self.give_up_tail())?;
         }
-        Ok(self.written.map(|it| it.0))
+        Ok(self.written.as_ref().map(|it| it.0))
     }
 
     fn append(&mut self, update: &FeedUpdate) -> io::Result<()> {
@@ -213,7 +227,7 @@ impl Frame {
     /// A frame that repeats entries leaves the later ones in place, since a rewrite of the whole log can be torn.
     /// One that follows no known place begins the log anew.
     fn applied_to(self, log: Option<FeedLog>) -> FeedLog {
-        let Self { after, floor, watched, entries, .. } = self;
+        let Self { after, floor, watched, entries, first, .. } = self;
         let log = log.filter(|log| log.place(after.count) == Some(after));
         let mut log = log.unwrap_or(FeedLog { start: after, ..FeedLog::new(after.log) });
         for (entry, at) in entries.0.into_iter().zip((after.count - log.start.count) as usize..) {
@@ -222,7 +236,7 @@ impl Frame {
                 log.entries.push_back(entry);
             }
         }
-        FeedLog { floor, watched, ..log }
+        FeedLog { floor, complete: watched.map(|end| first.unwrap_or(end).min(end)..end), ..log }
     }
 }
 
@@ -231,13 +245,15 @@ impl Field for Frame {
         let Cursor { log, count, hash } = self.after;
         sink.put(&log.to_le_bytes()).put(&count).put(&hash.to_le_bytes());
         sink.put(&self.dropped).put(&self.floor).put(&self.watched).put(&self.entries);
+        self.first.iter().for_each(|first| first.write(sink));
     }
 
     fn read(input: &mut Bytes) -> Result<Self, Malformed> {
         let (log, (count, hash)) = Field::read(input)?;
         let after = Cursor { log: u64::from_le_bytes(log), count, hash: u64::from_le_bytes(hash) };
         let ((dropped, floor), (watched, entries)) = Field::read(input)?;
-        Ok(Self { after, dropped, floor, watched, entries })
+        let first = (!input.is_empty()).then(|| Slot::read(input)).transpose()?;
+        Ok(Self { after, dropped, floor, watched, entries, first })
     }
 }
 

@@ -50,8 +50,9 @@ fn the_log_outlasts_restarts_and_its_files_stay_few() {
     let (folder, mut log) = (TempDir::new().unwrap(), FeedLog::new(7));
     let mut files = open(&folder).0;
     for round in 0..200 {
-        log.watched = Some(round);
-        log.drop_oldest(log.entries().count().saturating_sub(1000));
+        log.complete = Some(round / 2..round);
+        let count = log.entries().count().saturating_sub(1000);
+        log.drop_oldest(count, log.start().count() + count as u64);
         add(&mut files, &mut log, round * 300..round * 300 + 300, round);
         assert!(files.update(&log).is_none() && file_count(&folder) <= 4);
         if round % 7 == 0 {
@@ -114,4 +115,19 @@ fn files_that_go_under_a_running_node_are_written_again() {
     add(&mut files, &mut log, 601..602, 1);
     assert_eq!(files.sync().unwrap(), Some(log.end()));
     assert_eq!(open(&folder).1, Some(log));
+}
+
+#[test]
+fn a_write_that_is_torn_between_its_frames_calls_no_further_slot_complete() {
+    let (folder, mut log) = (TempDir::new().unwrap(), FeedLog::new(7));
+    let (mut files, path) = (open(&folder).0, folder.path().join("0.feed"));
+    log.complete = Some(3..10);
+    add(&mut files, &mut log, 3..10, 1);
+    log.complete = Some(3..400);
+    add(&mut files, &mut log, 10..400, 1);
+    let bytes = fs::read(&path).unwrap();
+    fs::write(&path, &bytes[..bytes.len() - 1]).unwrap();
+    let torn = open(&folder).1.unwrap();
+    assert!((8..397).contains(&torn.entries().count()));
+    assert_eq!(torn.complete, Some(3..10));
 }

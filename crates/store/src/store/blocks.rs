@@ -33,6 +33,11 @@ impl Store {
         self.is_incomplete() || self.custody.index().get(root).is_some_and(has_claim)
     }
 
+    /// True if custody has deleted this block. Files that are out of reach do not show that, since they may return.
+    pub fn has_deleted_block(&self, block: BlockId) -> bool {
+        !self.may_have_block(block) && self.is_locked()
+    }
+
     /// True if enough chunks of a root are synced to rebuild its block.
     pub fn is_whole(&self, root: Root) -> bool {
         self.custody.index().get(root).is_some_and(Entry::is_whole)

@@ -384,8 +384,9 @@ fn a_follower_names_the_slots_that_it_cannot_judge_even_if_their_listers_have_go
     let nodes = [tree.follow(&[0, 1, 2]), tree.follow(&[0, 1, 2, 3])];
     let unjudged = |tree: &Tree| {
         let followers = nodes.map(|node| &tree.followers[node - FIRST]);
-        followers
-            .map(|it| Vec::from_iter(it.custody.lacking(tree.net.now, &it.members, false).unjudged))
+        let lacking =
+            followers.map(|it| it.custody.lacking(tree.net.now, &it.members, false, |_| false));
+        lacking.map(|it| Vec::from_iter(it.unjudged))
     };
     assert_eq!(unjudged(&tree), [vec![], vec![1]]);
     (0..3).for_each(|node| tree.net.stop(node));

@@ -1,4 +1,5 @@
 use swell_protocol::PublicKey;
+use swell_protocol::custody::Retained;
 
 use super::*;
 
@@ -12,23 +13,40 @@ fn block(slot: Slot, proposer: u8, root: u8) -> BlockId {
     BlockId { slot, proposer: PublicKey([proposer; 32]), root: Root::from_bytes([root; 32]) }
 }
 
-fn chain(slot: Slot, is_catching_up: bool) -> Chain {
+fn chain(slot: Slot, standing: Standing) -> Chain {
     let (oldest, first_live) = (slot.saturating_sub(100), slot.saturating_sub(4));
-    Chain { oldest, first_live, last_live: slot + 4, is_catching_up }
+    let retained = Retained { oldest, expired_before: oldest, first_live, ..Retained::default() };
+    Chain { retained, first_live, last_live: slot + 4, has_one_proposer: false, standing }
 }
 
 impl Rig {
     fn in_slot(slot: Slot) -> Self {
         let (now, log) = (Instant::now(), FeedLog::new(1));
         let mut rig = Self { order: Order::new(now, &log), log, now };
-        rig.order.on_chain(now, chain(slot, false));
+        rig.hear(slot);
         rig
     }
 
+    /// The node has just read its peers' lists.
+    fn hear(&mut self, slot: Slot) {
+        let chain = chain(slot, Standing::InStep);
+        let heard = Some(chain.retained.oldest..chain.first_live);
+        let report = Report { lacking: Lacking::default(), is_thorough: true, heard };
+        self.order.on_chain(self.now, chain, Some(report));
+    }
+
+    fn doubt(&mut self, slot: Slot) {
+        self.order.on_chain(self.now, chain(slot, Standing::Unsure), None);
+    }
+
     fn restart(&mut self, slot: Slot) {
-        self.log.watched = self.order.watched();
+        self.log.complete = self.order.complete();
         self.order = Order::new(self.now, &self.log);
-        self.order.on_chain(self.now, chain(slot, true));
+        self.doubt(slot);
+    }
+
+    fn headers(&mut self, slots: impl IntoIterator<Item = Slot>) {
+        slots.into_iter().for_each(|slot| self.order.on_header(self.now, block(slot, 1, 1)));
     }
 
     fn ready(&mut self, slots: impl IntoIterator<Item = Slot>) {
@@ -38,7 +56,7 @@ impl Rig {
     fn lacks(&mut self, blocks: &[Slot], unjudged: &[Slot]) {
         let blocks = Vec::from_iter(blocks.iter().map(|&slot| block(slot, 1, 1)));
         let lacking = Lacking { blocks, unjudged: unjudged.iter().copied().collect() };
-        self.order.on_lacking(self.now, self.order.chain.oldest, lacking);
+        self.order.on_lacking(self.now, lacking);
     }
 
     /// The entries that have come once so much more time has passed.
@@ -99,14 +117,14 @@ fn a_restart_gives_what_was_missed_in_order_and_nothing_twice() {
     let mut rig = Rig::in_slot(10);
     rig.ready(5..=10);
     rig.after(AT_ONCE);
-    rig.log.drop_oldest(2);
+    rig.log.drop_oldest(2, 7);
     rig.restart(30);
     rig.ready((5..=11).chain([30]));
     for slot in [14, 13, 12] {
         assert_eq!(rig.after(PATIENCE / 2), "");
         rig.ready([slot]);
     }
-    rig.order.on_chain(rig.now, chain(30, false));
+    rig.hear(30);
     assert_eq!(rig.after(AT_ONCE), "11 12 13 14 30");
 }
 
@@ -121,13 +139,13 @@ fn catching_up_that_stands_still_holds_nothing_back() {
 }
 
 #[test]
-fn slots_that_expired_while_the_node_was_away_are_an_outage_and_a_leap_of_the_chain_is_none() {
+fn slots_that_expired_unheard_are_an_outage() {
     let mut rig = Rig::in_slot(10);
-    rig.order.on_chain(rig.now, chain(1000, false));
-    assert_eq!(rig.after(AT_ONCE), "");
+    rig.hear(1000);
+    assert_eq!(rig.after(AT_ONCE), "outage:6-899");
     rig.restart(2000);
     rig.ready([1950]);
-    rig.order.on_chain(rig.now, chain(2000, false));
+    rig.hear(2000);
     assert_eq!(rig.after(AT_ONCE), "outage:996-1899 1950");
 }
 
@@ -137,9 +155,9 @@ fn a_block_of_a_false_slot_waits_and_a_log_of_false_slots_is_given_up() {
     rig.ready([5000, 10]);
     assert_eq!(rig.after(PATIENCE), "10");
     assert!(!rig.order.is_contradicted_by(10));
-    rig.order.on_chain(rig.now, chain(5000, false));
+    rig.hear(5000);
     rig.after(AT_ONCE);
-    rig.order.on_chain(rig.now, chain(11, false));
+    rig.hear(11);
     assert!(rig.order.is_contradicted_by(11));
 }
 
@@ -163,7 +181,85 @@ fn unjudged_slots_are_waited_for_and_then_reported_once() {
 fn a_slot_that_expires_unjudged_is_an_outage() {
     let mut rig = Rig::in_slot(20);
     rig.lacks(&[], &[5]);
-    rig.order.on_chain(rig.now, chain(110, false));
+    rig.order.chain = chain(110, Standing::InStep);
     rig.lacks(&[], &[]);
     assert_eq!(rig.after(PATIENCE), "outage:5-5");
+}
+
+#[test]
+fn an_outage_names_no_slot_whose_only_block_comes() {
+    let mut rig = Rig::in_slot(10);
+    rig.restart(200);
+    rig.order.chain.has_one_proposer = true;
+    rig.ready([50, 98, 99]);
+    rig.hear(200);
+    assert_eq!(rig.after(AT_ONCE), "outage:6-49 outage:51-97 50 98 99");
+}
+
+#[test]
+fn a_node_that_stays_unsure_reports_the_slots_that_expire() {
+    let mut rig = Rig::in_slot(10);
+    rig.restart(200);
+    rig.ready([200]);
+    assert_eq!(rig.after(PATIENCE), "outage:6-99 200");
+    rig.doubt(350);
+    assert_eq!(rig.after(PATIENCE), "outage:100-249");
+}
+
+#[test]
+fn the_blocks_of_a_long_cut_come_in_order_and_as_soon_as_they_can() {
+    let mut rig = Rig::in_slot(10);
+    rig.headers([10]);
+    rig.doubt(11);
+    assert_eq!(rig.after(2 * PATIENCE), "");
+    rig.ready([30]);
+    assert_eq!(rig.after(HOLD), "");
+    rig.headers([11, 12]);
+    rig.hear(30);
+    assert_eq!(rig.order.wanted(rig.now, 9).len(), 3);
+    for (slot, words) in [(12, ""), (10, "10"), (11, "11 12 30")] {
+        assert_eq!(rig.after(PATIENCE - HOLD), "");
+        rig.ready([slot]);
+        assert_eq!(rig.after(AT_ONCE), words);
+    }
+}
+
+#[test]
+fn a_gap_is_wanted_until_it_comes_or_expires_or_its_proposer_has_had_two_blocks() {
+    let mut rig = Rig::in_slot(10);
+    rig.headers([7, 8, 9, 10]);
+    assert_eq!(rig.order.wanted(rig.now, 9), []);
+    rig.after(PATIENCE);
+    assert_eq!(rig.order.wanted(rig.now, 9).len(), 4);
+    rig.ready([8]);
+    [2, 3].into_iter().for_each(|root| rig.order.on_ready(rig.now, block(9, 1, root), 9));
+    rig.after(AT_ONCE);
+    rig.order.chain = chain(108, Standing::InStep);
+    assert_eq!(rig.order.wanted(rig.now, 9).len(), 1);
+}
+
+#[test]
+fn a_false_jump_of_the_whole_chain_hides_no_later_outage() {
+    let mut rig = Rig::in_slot(10);
+    rig.hear(1_000_000);
+    assert_eq!(rig.after(AT_ONCE), "outage:6-999899");
+    rig.restart(200);
+    rig.hear(200);
+    rig.lacks(&[], &[150]);
+    assert_eq!(rig.after(PATIENCE), "outage:6-99 outage:150-150");
+    assert_eq!(rig.order.complete(), Some(0..196));
+}
+
+#[test]
+fn no_block_is_held_back_until_it_is_deleted() {
+    let mut rig = Rig::in_slot(10);
+    rig.restart(105);
+    rig.headers([7]);
+    rig.ready([6, 8, 20]);
+    rig.order.chain.retained.deletable_before = 7;
+    assert_eq!(rig.after(AT_ONCE), "6");
+    rig.hear(105);
+    assert_eq!(rig.after(AT_ONCE), "");
+    rig.order.chain.retained = Retained { oldest: 9, deletable_before: 9, ..Retained::default() };
+    assert_eq!(rig.after(AT_ONCE), "gap:7 8 20");
 }

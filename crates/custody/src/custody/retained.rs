@@ -1,0 +1,56 @@
+//! Which past slots a node can still hear of. A reader of all blocks must be told of every other slot that it passes.
+//!
+//! An answer says *expired* only if that is certain. Here the doubt runs the other way: a slot counts as retained only
+//! if peers still list all its blocks, whatever retention they have had meanwhile.
+
+use swell_types::{Membership, RETAINED_SLOTS, Slot, Time};
+
+use super::Custody;
+use crate::catch_up::Gap;
+
+/// How far a node's past reaches.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Retained {
+    /// Peers list every block from this slot on, if this node's own slot is right.
+    pub oldest: Slot,
+    /// Like `oldest`, by a slot that a peer is known to be in. A false slot or clock of this node's does not raise it.
+    pub expired_before: Slot,
+    /// This node deletes no block from this slot on. An archive's is far earlier than `oldest`.
+    pub deletable_before: Slot,
+    /// The first live slot, by a slot that peers support. Earlier ones get no more headers on the live path.
+    pub first_live: Slot,
+    /// When the last time ended in which a header could pass this node by.
+    pub gap_ended_at: Time,
+}
+
+impl Custody {
+    /// How far this node's past reaches now.
+    pub fn retained(&self, now: Time, members: &Membership) -> Retained {
+        let (custodian, view, calendar) = (self.custodian(), self.view(), members.calendar());
+        let terms = custodian.terms(&self.env(now, members));
+        let (own, retention) = (members.slot(), &terms.holdings.ledger.retention);
+        let supported = own.min(retention.confirmed().max(view.latest));
+        // The deletion of a block of a false slot says nothing of the true ones.
+        let reached = own.max(custodian.reached()).max(view.reached);
+        let is_true = |&deleted: &Slot| deleted <= calendar.before(reached, RETAINED_SLOTS);
+        let deleted = Some(terms.deleted_before).filter(is_true).unwrap_or(0);
+        // Only a chain that tells its slots can outrun their time.
+        let aged = match self.config.retained_for() {
+            Some(_) if !members.follows_clock() => view.aged,
+            _ => Slot::MAX,
+        };
+        let oldest_in = |slot| {
+            let first_live = *calendar.live(slot).start();
+            calendar.oldest_for_clients(slot).min(aged).max(deleted.min(first_live))
+        };
+        let archived_from =
+            retention.archive.is_on().then(|| retention.archive.oldest_for_clients());
+        Retained {
+            oldest: oldest_in(own),
+            expired_before: oldest_in(own.min(view.latest)),
+            deletable_before: archived_from.into_iter().fold(oldest_in(supported), Slot::min),
+            first_live: *calendar.live(supported).start(),
+            gap_ended_at: custodian.repairer.last_gap(Gap::Brief),
+        }
+    }
+}
