@@ -10,4 +10,4 @@
 
 **Test.** `test_a_spare_that_lacks_an_epoch_…` in `tests/regressions/operation/test_watching.py`, and `test_the_key_goes_back_…` in `tests/regressions/signing/test_yielding.py`.
 
-**Cost.** The key loses its turns for about 5 s.
+**Cost.** The key loses its turns meanwhile. From the death of a disk to the spare's first block took 4.9 s with etcd and 8.4 s with `peers`, among 12 with three down and slots of 100 ms; and 6.6 and 11.9 s among four with slots of 6 s. Each was one run on a busy machine.

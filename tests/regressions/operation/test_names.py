@@ -71,6 +71,7 @@ def second_uplink(node):
 
 
 @pytest.mark.bug("C192")
+@pytest.mark.nightly
 def test_a_host_with_only_ipv6_reaches_sentries_whose_names_have_both_families(network, trigger):
     net = network(4, *TOLD, hosts=True)
     node, names = net[0], net.logs / "hosts"
@@ -85,6 +86,7 @@ def test_a_host_with_only_ipv6_reaches_sentries_whose_names_have_both_families(n
 
 
 @pytest.mark.bug("C193")
+@pytest.mark.nightly
 def test_both_addresses_of_an_advertised_name_are_used(network, trigger):
     net = network(4, *TOLD, hosts=True)
     node, names = net[0], net.logs / "hosts"

@@ -15,13 +15,16 @@ from rig import block, require, until
 from rig.etcd import Etcd
 
 DEPLOY = Path(__file__).parents[3] / "deploy"
+# Where CI unpacks Prometheus.
+UNPACKED = DEPLOY.parent / "target/tools/usr/bin"
 
 
 @pytest.mark.bug("O51")
 @pytest.mark.nightly
 def test_a_hot_spare_raises_only_the_alert_that_the_manual_names(network, trigger):
     """Each minute of the rules is two seconds here."""
-    require(shutil.which("prometheus"), "install prometheus")
+    prometheus = shutil.which("prometheus") or shutil.which("prometheus", path=UNPACKED)
+    require(prometheus, "install prometheus, or run scripts/check-monitoring.py")
     net = network(4, "--slot-ms", 500, schedule=[0])
     Etcd(net, 1).guard(net[0])
     net.up()
@@ -37,7 +40,7 @@ def test_a_hot_spare_raises_only_the_alert_that_the_manual_names(network, trigge
     )
     flags = [f"--config.file={folder}/prometheus.yml", f"--storage.tsdb.path={folder}/tsdb"]
     with open(net.logs / "prometheus.log", "w") as log:
-        net.sandbox.spawn("prometheus", *flags, "--web.listen-address=127.0.0.1:9090", stderr=log)
+        net.sandbox.spawn(prometheus, *flags, "--web.listen-address=127.0.0.1:9090", stderr=log)
 
     end = time.monotonic() + 35
     while time.monotonic() < end:

@@ -160,6 +160,7 @@ def test_the_python_client_keeps_the_cause_of_a_lost_turn(network, trigger):
 
 
 @pytest.mark.bug("C196")
+@pytest.mark.nightly
 @pytest.mark.seconds(40)
 def test_a_spare_that_lacks_an_epoch_does_not_stop_its_key_without_warning(network, trigger):
     net = network(4, "--slot-ms", 300).up()

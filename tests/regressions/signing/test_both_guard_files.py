@@ -98,6 +98,7 @@ def test_init_finds_the_second_file_of_a_node_that_systemd_runs(network, trigger
 
 
 @pytest.mark.bug("W228")
+@pytest.mark.nightly
 def test_a_node_that_cannot_write_its_second_file_is_not_ready(network, trigger):
     """The folder turns read-only under the running node, as a file system does after an error."""
     net = network(4, *BY_CLOCK)

@@ -120,6 +120,7 @@ def resident_mb(member):
 
 
 @pytest.mark.bug("C190")
+@pytest.mark.seconds(50)
 @pytest.mark.nightly
 def test_init_clears_the_claims_of_six_weeks(network, trigger):
     """600,000 blocks are six weeks of 6 s slots, or two days of 250 ms."""
@@ -141,6 +142,7 @@ def test_init_clears_the_claims_of_six_weeks(network, trigger):
 
 
 @pytest.mark.bug("C186")
+@pytest.mark.nightly
 def test_a_chain_with_rounds_goes_on_after_its_etcd_is_restored(network, trigger):
     """All four keys share one etcd. In the control, the nodes only restart."""
     net = network(4, "--told-slots", "--told-proposers", "--rounds-per-height", 1000)

@@ -75,6 +75,7 @@ def test_a_guarded_key_that_once_had_a_wrong_clock_signs_after_its_next_init(
 
 
 @pytest.mark.bug("C181")
+@pytest.mark.nightly
 @pytest.mark.seconds(70)
 @pytest.mark.parametrize("guard", ["etcd", "peers"])
 def test_a_key_signs_again_after_its_chains_false_jump(network, trigger, guard):
