@@ -10,6 +10,6 @@
 
 **Test.** `test_u41_a_wiped_follower_…`, `test_a_follower_has_its_supplies_when_ready_…`, and one beside the last release.
 
-**Cost.** Two kinds of message, once on each link. A follower's supply waits for a round trip, a sync and up to one tick.
+**Cost.** Two kinds of message, once on each link. A follower's supply waits for a round trip and a sync.
 
-**What is left.** K29: an upstream of the last release, or one with no room or place for the follower, keeps no record, and the supply still succeeds.
+**What is left.** K29: an upstream of the last release, or one with no room or place for the follower, keeps no record, and the supply still succeeds. An upstream that is wiped has the records again only once the follower has found it, some seconds later.

@@ -23,8 +23,11 @@ use crate::seam::Standing;
 use crate::{Config, Content, Epoch, IndexSet, Lanes, PeerId, PublicKey};
 use crate::{Slot, Time, Validator};
 
-/// So many epochs stay in memory after their slots have expired, however long their blocks are kept.
+/// So many epochs stay in memory after their slots have expired, beside those whose blocks are still owed.
 pub const MAX_EXPIRED_SETS: usize = 256;
+/// The epochs that a fast chain has outrun may have so many validators in all, which take about 250 bytes each. They
+/// are never more than the longest retention can have.
+const MAX_OUTRUN_SEATS: usize = 1 << 20;
 /// So many of the slots that began last are remembered.
 const RECENT_SLOTS: usize = 8;
 /// Nodes that are in step are taken to be so many rounds apart at most.
@@ -149,11 +152,20 @@ impl Membership {
         self.missed.prune(self.epochs[0].first_slot());
     }
 
-    /// There is no room for the epochs before this slot, whether or not their blocks are still owed.
+    /// There is no room for the epochs before this slot.
     pub fn first_with_room(&self) -> Slot {
         let oldest = self.oldest_slot().min(self.prolonged.unwrap_or(Slot::MAX));
         let expired = self.position(oldest).unwrap_or(0);
         expired.checked_sub(MAX_EXPIRED_SETS).map_or(0, |at| self.epochs[at].first_slot())
+    }
+
+    /// The slot from which the epochs need more than the usual room, if blocks are owed from `outrun` on.
+    pub fn first_beyond_room(&self, outrun: Slot) -> Option<Slot> {
+        let expired = self.position(self.oldest_slot()).filter(|&it| it >= MAX_EXPIRED_SETS)?;
+        let seats = self.current_epoch().roster().validators().len();
+        let room = (MAX_OUTRUN_SEATS / seats).min(*Config::RETENTIONS.end() as usize);
+        let first = expired.checked_sub(room).map_or(0, |at| self.epochs[at].first_slot());
+        Some(outrun.max(first))
     }
 
     /// The last [`prune`](Self::prune) has kept the epochs that have a slot from this one on.

@@ -91,7 +91,13 @@ def test_a_follower_has_its_supplies_when_ready_after_a_roll_of_wipes(network, t
             node.disk.wipe()
         node.start().advance(1)
         net.wait_ready(net.nodes)
-        time.sleep(2 if node is upstream else 0)
+        if node is upstream:
+            # The follower has found the new process once it gets a block, and a supply then ends
+            # when that process has all records.
+            data = block(10_000)
+            root = net[3].supply(data)
+            until(lambda it=root: follower.fetch(it), 60, "the follower has no upstream")
+            roots.append(follower.supply(data))
     assert all(follower.custody(root) for root in roots)
 
 

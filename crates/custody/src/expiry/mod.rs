@@ -123,7 +123,8 @@ impl Expiry {
             let lists = [holdings.ledger.list(Blocks::Served), holdings.ledger.pins()];
             let owed = lists.into_iter().filter_map(|list| Some(list.items(0).find(is_held)?.slot));
             let outlived = owed.filter(|&slot| slot < oldest);
-            outrun = Some(outlived.fold(first, Slot::min));
+            // A leaver takes supplies for some heights after its set, and the chain may have stood still there.
+            outrun = Some(lasting_from(cx, outlived.fold(first, Slot::min)));
         }
         // A leaver may still owe what it confirmed under a longer retention.
         let prolonged =
@@ -131,6 +132,10 @@ impl Expiry {
         let prolonged = prolonged.into_iter().flatten().map(|slot| lasting_from(cx, slot));
         let prolonged = prolonged.filter(|&slot| slot < oldest).min();
         let outrun = prolonged.into_iter().chain(outrun).min();
+        // Time keeps a block as a longer retention does. A node that replays its chain passes sets that nobody owes.
+        let by_time = outrun.filter(|_| !cx.is_follower() && !cx.view.is_behind(cx.members));
+        let by_time = by_time.and_then(|slot| cx.members.first_beyond_room(slot));
+        let prolonged = prolonged.into_iter().chain(by_time).min();
         let held = held.min(outrun.unwrap_or(held));
         let sets = Some((held, [outrun, prolonged], cx.members.epochs().len()));
         if std::mem::replace(&mut self.sets, sets) != sets

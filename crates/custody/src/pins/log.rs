@@ -19,6 +19,8 @@ use crate::{DiskJob, Output};
 
 /// So many messages of one owner may wait for a sync. It sends the others again.
 const MAX_WAITING: usize = 256;
+/// Anybody may follow, so followers begin only so many syncs in a tick. Their other records wait for the next.
+const SYNCS_FOR_FOLLOWERS: u32 = 8;
 
 /// One message of an owner.
 #[derive(Clone, Debug)]
@@ -34,8 +36,8 @@ type Batches = BTreeMap<(PeerId, PublicKey), Vec<Batch>>;
 pub struct RecordLog {
     pub records: Records,
     pub followers: Followers,
-    /// Anybody may follow, so followers begin one sync in a tick at most.
-    has_synced_for_follower: bool,
+    /// The syncs that followers have begun since the last tick.
+    syncs_for_followers: u32,
     /// The messages whose sync is under way.
     syncing: Option<Batches>,
     waiting: Batches,
@@ -80,9 +82,7 @@ impl RecordLog {
         if waiting.len() < MAX_WAITING {
             waiting.push(Batch { session, numbers, records });
         }
-        if !is_follower || !std::mem::replace(&mut self.has_synced_for_follower, true) {
-            self.sync_records(cx);
-        }
+        self.sync_if_due(cx);
     }
 
     pub fn keep(&mut self, cx: &Cx, holdings: &Holdings, records: &[(PublicKey, PinRecord)]) {
@@ -96,12 +96,18 @@ impl RecordLog {
         let record = (cx.members.key(), record);
         self.keep(cx, holdings, &[record]);
         self.own.push(record);
-        self.sync_records(cx);
+        self.sync_if_due(cx);
     }
 
-    fn sync_records(&mut self, cx: &mut Cx) {
+    fn sync_if_due(&mut self, cx: &mut Cx) {
         if self.syncing.is_some() || (self.waiting.is_empty() && self.own.is_empty()) {
             return;
+        }
+        if self.own.is_empty() && self.waiting.keys().all(|it| is_followers(it.1)) {
+            if self.syncs_for_followers == SYNCS_FOR_FOLLOWERS {
+                return;
+            }
+            self.syncs_for_followers += 1;
         }
         let syncing = self.syncing.insert(std::mem::take(&mut self.waiting));
         let mut records = std::mem::take(&mut self.own);
@@ -125,15 +131,13 @@ impl RecordLog {
             let answer = answer.filter(|_| self.followers.owner(cx, peer) == Some(owner));
             answer.into_iter().for_each(|answer| cx.answer(peer, answer));
         }
-        if !self.own.is_empty() || self.waiting.keys().any(|it| !is_followers(it.1)) {
-            self.sync_records(cx);
-        }
+        self.sync_if_due(cx);
     }
 
     /// Drops the records that have ended, from the lists and in time from the disk.
     pub fn on_tick(&mut self, cx: &mut Cx, retention: &Retention) {
-        self.has_synced_for_follower = false;
-        self.sync_records(cx);
+        self.syncs_for_followers = 0;
+        self.sync_if_due(cx);
         self.records.relist(cx.now, retention);
         let rewrite = self.records.compact(cx.now, retention, cx.members);
         cx.outputs.extend(rewrite.map(Output::Disk));

@@ -18,6 +18,8 @@ use crate::pins::draw_keepers;
 /// So many former validators are dialled in a round, and the keepers of so many sets.
 const MAX_FORMER_VALIDATORS: usize = 128;
 const SETS_WITH_KEEPERS: usize = 3;
+/// An emptied disk also draws the keepers of so many earlier sets, until it has as many more.
+const MAX_SETS_OF_EMPTIED: usize = 16;
 /// So many of a large set's sample are asked at first. Each that stays silent is replaced by two.
 const FIRST_SAMPLE: usize = 24;
 /// While no block is known, the chain may be new, and then every node is dialling at once. In a set with more
@@ -74,6 +76,8 @@ pub struct Canvass {
     of_current: usize,
     /// Every other peer that a round asks.
     others: Vec<PeerId>,
+    /// True if they may have records too, since more sets have begun than have their keepers asked.
+    may_others_keep: bool,
     /// The fingerprints of the sets for which those peers were chosen, the current one first.
     epochs: Vec<u64>,
     /// When this round first dialled each peer.
@@ -108,8 +112,8 @@ impl Canvass {
             .partition(|it| lists.pins.completed().contains_key(it))
     }
 
-    /// Chooses the peers to ask afresh, if the validator sets have changed.
-    pub fn follow_sets(&mut self, cx: &Cx) -> Option<NewSets> {
+    /// Chooses the peers to ask afresh, if the validator sets have changed. A disk that `may_lack` pins asks more.
+    pub fn follow_sets(&mut self, cx: &Cx, may_lack: bool) -> Option<NewSets> {
         let (current, epochs) = (cx.members.current_epoch(), cx.members.epochs());
         let prints = || std::iter::once(current).chain(epochs).map(|epoch| epoch.fingerprint());
 
@@ -137,6 +141,16 @@ impl Canvass {
         let others =
             small.flat_map(|epoch| quorum::validators(epoch)).filter(|&it| seen.insert(it));
         self.others = others.take(quorum::SMALL_SET + MAX_FORMER_VALIDATORS).collect();
+
+        // The key may have been down for many sets, and then only an earlier set's keepers have its records. Each set
+        // draws afresh, so among 1,000 validators those that are asked miss all keepers of a set once in 3,000 times.
+        self.may_others_keep = begun().nth(SETS_WITH_KEEPERS).is_some();
+        let earlier = begun()
+            .skip(SETS_WITH_KEEPERS)
+            .take(MAX_SETS_OF_EMPTIED)
+            .filter(|it| may_lack && quorum::is_large(it));
+        let drawn = earlier.flat_map(|epoch| draw_keepers(epoch, cx.members.key()));
+        self.others.extend(drawn.filter(|&it| seen.insert(it)).take(MAX_FORMER_VALIDATORS));
         Some(NewSets { late_from })
     }
 
@@ -173,14 +187,18 @@ impl Canvass {
     /// True if this round has read all that it needs from a peer.
     pub fn has_read(&self, lists: &Lists, peer: PeerId) -> bool {
         lists.blocks.completed().contains_key(&peer)
-            && (lists.pins.completed().contains_key(&peer) || !self.keepers.contains(&peer))
+            && (lists.pins.completed().contains_key(&peer) || !self.may_keep_records(peer))
+    }
+
+    fn may_keep_records(&self, peer: PeerId) -> bool {
+        self.keepers.contains(&peer) || (self.may_others_keep && self.others.contains(&peer))
     }
 
     fn begin_reading(&mut self, lists: &mut Lists, now: Time, peer: PeerId) {
         if !lists.blocks.completed().contains_key(&peer) {
             lists.blocks.begin(now, peer, None);
         }
-        if !lists.pins.completed().contains_key(&peer) && self.keepers.contains(&peer) {
+        if !lists.pins.completed().contains_key(&peer) && self.may_keep_records(peer) {
             lists.pins.begin(now, peer, None);
         }
     }

@@ -187,7 +187,8 @@ impl Repairer {
     /// Chooses the peers to ask afresh, and plans every root, if the validator sets have changed. It then gives this
     /// node's keepers, and how many of them are the current set's.
     pub fn follow_sets(&mut self, cx: &Cx, holdings: &mut Holdings) -> Option<(&[PeerId], usize)> {
-        if let Some(first_slot) = self.canvass.as_mut()?.follow_sets(cx)?.late_from {
+        let may_lack = self.attendance.recovery.is_on;
+        if let Some(first_slot) = self.canvass.as_mut()?.follow_sets(cx, may_lack)?.late_from {
             let is_void = match self.lists.blocks.completed().is_empty() {
                 // The last round has read no list, since this node took itself for the only validator.
                 true => !self.is_listing(),

@@ -283,3 +283,36 @@ fn known_issue_untold_supply_so_does_a_fetched_block() {
     walk(&mut net, untold_slots + 99);
     assert!(!net.listing(0, root).unwrap().chunks.is_empty(), "it has counted from slot 1");
 }
+
+#[test]
+fn a_new_disk_asks_the_keepers_of_the_sets_that_have_passed_while_its_key_was_down() {
+    for (count, leavers) in [(7, 3), (262, 130)] {
+        // The owner is the one validator that is in all sets.
+        let (mut net, owner) = (Net::new(count, 0, by_default), leavers);
+        let sets = [0..owner + 1, owner..count, owner..count, owner..count];
+        net.replace_sets(&Vec::from_iter([0, 10, 13, 16].into_iter().zip(sets)), false);
+        let root = supplied(&mut net, [0, owner]);
+        net.run(10);
+        net.stop(owner);
+        (owner..count).for_each(|node| net.nodes[node].disk.pins.clear());
+        (owner + 1..count).for_each(|node| net.restart(node));
+        net.advance(25);
+        net.wipe(owner);
+        net.wait_until_ready(owner);
+        assert!(net.hold([owner], root), "among {count}");
+    }
+}
+
+#[test]
+fn a_leaver_is_admitted_for_ten_minutes_from_a_supply_in_a_stall_after_its_set() {
+    let mut net = Net::new(4, 0, by_default);
+    net.replace_sets(&[(0, 0..4), (20, 0..3)], false);
+    net.advance(19);
+    net.run(300);
+    supplied(&mut net, [3]);
+    net.advance(200);
+    net.run(590);
+    assert!(net.nodes.iter().all(|node| node.admits_from.is_some_and(|slot| slot < 20)));
+    net.run(30);
+    assert!(net.nodes[..3].iter().all(|node| node.admits_from.is_some_and(|slot| slot >= 20)));
+}
