@@ -21,7 +21,7 @@ def assert_reaches(net, slot, followers):
     net.advance(slot)
     data = block(200_000)
     root = net[0].publish(slot, data)
-    assert all(happens(lambda it=it: it.custody(root) > 0, 20) for it in followers)
+    assert all(happens(lambda it=it: it.custody(root), 20) for it in followers)
     assert all(it.get(root) == data for it in followers)
 
 
