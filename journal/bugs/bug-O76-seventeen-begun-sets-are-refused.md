@@ -1,11 +1,11 @@
-# O76: an emptied node refuses the 17th set that has begun (open)
+# O76: a node that was away refused the 17th set that had begun
 
 **Who found it.** The test of the clients.
 
-**How it showed.** Given every set of the retained slots before it was told a slot, a node refused the 17th with 409 `too_many_epochs`.
+**How it showed.** Given every set of the retained slots before it was told a slot, a node refused the 17th with 409 `too_many_epochs`. A chain that gives sets before slots stayed outvoted for good.
 
-**The cause.** By reading: future sets are counted from the slot that the node has guessed, which is 0.
+**The cause.** Future sets were counted from the slot that the node had guessed.
 
-**The fix.** None yet. Tell the slot first.
+**The fix.** That limit applies only once the node has been told a slot. The limit on all sets in memory still does.
 
-**Tests.** `test_an_emptied_node_takes_every_set_of_the_retained_slots`, which is expected to fail.
+**Tests.** `test_a_node_that_was_away_takes_every_set_of_the_retained_slots`.

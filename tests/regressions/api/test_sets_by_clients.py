@@ -1,9 +1,8 @@
-"""Validator sets that a chain reads from one node, or gives again to an emptied one."""
+"""Validator sets that a chain reads from one node, or gives to one that was away."""
 
 import pytest
 
 from regressions.api.clients import go_program, run_go
-from regressions.steps import replace_disk
 
 
 @pytest.mark.bug("O75")
@@ -27,13 +26,16 @@ def test_the_go_client_repeats_a_set_that_has_rates(network, trigger):
 
 
 @pytest.mark.bug("O76")
-@pytest.mark.open
-@pytest.mark.nightly
-def test_an_emptied_node_takes_every_set_of_the_retained_slots(network, trigger):
+@pytest.mark.parametrize("disk", ["kept", "emptied"])
+def test_a_node_that_was_away_takes_every_set_of_the_retained_slots(network, trigger, disk):
     net = network(4, "--told-slots").up()
+    net.advance(1)
+    net[0].stop()
+    if disk == "emptied":
+        net[0].disk.wipe()
     sets = [net.epoch(4 * number, list(net)) for number in range(1, 21 if trigger else 16)]
     for epoch in sets:
         net.give(epoch)
         net.advance(epoch["first_slot"])
-    replace_disk(net[0])
+    net[0].start()
     assert [net[0].call("/v1/epochs", epoch).error for epoch in sets] == [None] * len(sets)

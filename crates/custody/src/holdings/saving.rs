@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use swell_codec::{Chunk, Commitment, Pieces, Root, Verdict};
+use swell_codec::{Chunk, Commitment, Layout, Pieces, Root, Verdict};
 use swell_types::seam::Command;
 use swell_types::{Claim, ClaimKey, Header, Incident, IndexSet, Restored, Save, Timing};
 
@@ -22,6 +22,20 @@ pub struct Saved {
     has_gained: bool,
 }
 
+/// A supplied block may be on no other disk, so it is saved with the parity to mend so many damaged bytes: two pages.
+const MENDED_BYTES: usize = 8192;
+
+/// Adds that parity to the chunks of a supplied block, unless they or the disk have a lane's parity.
+fn add_parity(chunks: &mut IndexSet, layout: Layout, entry: Option<&Entry>) {
+    let parity = IndexSet::from(layout.k()..layout.n());
+    let has_parity = |chunks: &IndexSet| chunks.first_common(&parity).is_some();
+    if !has_parity(chunks) && !entry.is_some_and(|it| has_parity(it.held())) {
+        // The damage may begin and end inside a chunk.
+        let count = MENDED_BYTES.div_ceil(layout.chunk_bytes()) as u32 + 1;
+        chunks.insert_run(layout.k()..layout.n().min(layout.k() + count));
+    }
+}
+
 /// The chunks of a source that are owed and not held.
 fn unsaved(cx: &Cx, entry: &Entry, source: &Source) -> IndexSet {
     let has_block = matches!(source, Source::Verdict(Verdict::Available(_)))
@@ -32,6 +46,11 @@ fn unsaved(cx: &Cx, entry: &Entry, source: &Source) -> IndexSet {
         Source::Verdict(Verdict::Invalid(_)) => owed = source.indexes(),
         Source::Pieces(_) if !entry.is_owed_whole() => {}
         _ => owed.insert_run(0..entry.k()),
+    }
+    if matches!(source, Source::Verdict(Verdict::Available(_)))
+        && entry.lease(ClaimKey::Pinned).is_some()
+    {
+        add_parity(&mut owed, entry.commitment.layout(), Some(entry));
     }
     owed.intersection(&source.indexes()).difference(entry.held())
 }
@@ -109,6 +128,7 @@ impl Holdings {
         let entry = self.ledger.get(commitment.root());
         let mut chunks = entry.map(|entry| unsaved(cx, entry, &source)).unwrap_or_default();
         chunks.insert_run(0..commitment.layout().k());
+        add_parity(&mut chunks, commitment.layout(), entry);
         self.write(cx, commitment, (&source, chunks), Some((supply, pin)));
     }
 

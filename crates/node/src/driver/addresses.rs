@@ -12,7 +12,6 @@ use swell_protocol::wire::addresses::KnownRecord;
 use swell_protocol::{Calendar, DialPolicy, Epoch, Membership, PeerId, PublicKey, Slot};
 
 use super::inbox::Mailer;
-use super::sets::Source;
 use crate::error::Error;
 use crate::followers::Upstream;
 use crate::prints::EpochPrint;
@@ -141,12 +140,11 @@ impl AddressBook {
         calendar: Calendar,
         slot: Slot,
         set: &ValidatorSet,
-        source: Source,
+        limits_future: bool,
     ) -> Result<(), Error> {
         let future = self.epochs.iter().filter(|epoch| epoch.first_slot() > slot).count();
         // A chain can give a refused set again when its time comes, but nothing reloads a roster.
-        let is_far =
-            source == Source::Chain && set.first_slot > slot && future >= MAX_FUTURE_EPOCHS;
+        let is_far = limits_future && set.first_slot > slot && future >= MAX_FUTURE_EPOCHS;
         let retained = self.epochs.len() - self.over_by(calendar.oldest(slot));
         let most =
             (LARGE_EPOCHS.1 / self.latest.key_count()).clamp(LARGE_EPOCHS.0, MAX_RETAINED_EPOCHS);

@@ -77,6 +77,11 @@ impl DiskThreads {
         self.writer.busy_for()
     }
 
+    /// How long the present read of a block has lasted. All other reads of blocks wait behind it.
+    pub fn read_time(&self) -> Duration {
+        self.reader.busy_for()
+    }
+
     /// A job that does `work`, and then has the network thread take the store's news.
     fn job<W>(&self, haste: Haste, work: W) -> impl FnOnce() + Send + use<W>
     where

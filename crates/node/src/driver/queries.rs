@@ -126,7 +126,8 @@ impl Driver {
             has_file_fault: self.store().lasting_fault().is_some()
                 || self.guards.files.fault().is_some()
                 || self.sets.is_refused(),
-            is_disk_stalled: self.disk.write_time() >= SLOW_DISK || self.guards.files.is_frozen(),
+            is_disk_stalled: self.disk.write_time().max(self.disk.read_time()) >= SLOW_DISK
+                || self.guards.files.is_frozen(),
             has_guard_fault: self.guards.fault().is_some(),
         };
         let told = &mut self.clients.callers.faults;

@@ -15,13 +15,16 @@ const MAX_GUARDING: usize = 2;
 /// Reads of single chunks, at once. They are short, and more would compete with custody for the disk.
 const MAX_READING: usize = 4;
 
+/// Checks of certificates, at once. They need no disk, so they must not wait behind reads that hang.
+const MAX_VERIFYING: usize = 4;
+
 /// Blocks that are read and rebuilt for the feed's readers, at once.
 pub(crate) const MAX_FEEDING: usize = 4;
 
 /// All blocking jobs at once: those above, and one each to take in known items, to supply a block,
 /// to save a validator set, to check the files, to check what a stream's reader has had and to gather metrics.
 pub(crate) const MAX_BLOCKING_JOBS: usize =
-    MAX_PUBLISHING + MAX_GUARDING + MAX_READING + MAX_FEEDING + 6;
+    MAX_PUBLISHING + MAX_GUARDING + MAX_READING + MAX_VERIFYING + MAX_FEEDING + 6;
 
 /// Permits for each kind of blocking job, so that no kind waits for threads that another has taken.
 /// A job cannot be cancelled, so it keeps its permit even if its caller has gone.
@@ -30,6 +33,7 @@ pub(crate) struct BlockingJobs {
     pub guarding: Arc<Semaphore>,
     pub uploading: Arc<Semaphore>,
     pub reading: Arc<Semaphore>,
+    pub verifying: Arc<Semaphore>,
     pub feeding: Arc<Semaphore>,
     pub caching: Arc<Semaphore>,
     pub comparing: Arc<Semaphore>,
@@ -47,6 +51,7 @@ impl Default for BlockingJobs {
             guarding: permits(MAX_GUARDING),
             uploading: permits(1),
             reading: permits(MAX_READING),
+            verifying: permits(MAX_VERIFYING),
             feeding: permits(MAX_FEEDING),
             caching: permits(1),
             comparing: permits(1),

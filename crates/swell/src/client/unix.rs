@@ -46,7 +46,13 @@ impl Transport for UnixTransport {
 
     fn await_input(&mut self, timeout: NextTimeout) -> Result<bool, Error> {
         self.stream.set_read_timeout(timeout.not_zero().map(|left| *left))?;
-        let read = self.stream.read(self.buffers.input_append_buf());
+        // A read with a timeout is interrupted when the process is stopped and continued.
+        let read = loop {
+            match self.stream.read(self.buffers.input_append_buf()) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                read => break read,
+            }
+        };
         let amount = read.map_err(|it| failure(it, timeout))?;
         self.buffers.input_appended(amount);
         Ok(amount > 0)

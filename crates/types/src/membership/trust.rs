@@ -131,7 +131,9 @@ impl Membership {
 
     /// True if peers have named the set that this process was given for `slot`, even if it has since left memory.
     pub fn have_peers_named_set(&self, slot: Slot) -> bool {
-        self.named.is_some_and(|[from, until]| (from..=until).contains(&slot))
+        // Peers name no expired set, so those before a set that this node has missed may be missing too.
+        let may_be_missed = self.missed_sets().is_some() && slot < self.oldest_slot();
+        !may_be_missed && self.named.is_some_and(|[from, until]| (from..=until).contains(&slot))
     }
 
     /// The slot from which this node has every set that peers have named, if they name its sets now.

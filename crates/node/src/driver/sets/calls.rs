@@ -265,7 +265,14 @@ impl Driver {
                 }
                 self.sets.check_overlap(&self.addresses, &set)?;
                 let told = self.store().told().filter(|_| self.is_slot_a_guess()).unwrap_or(0);
-                self.addresses.check_room(self.sets.terms.calendar, now.max(told), &set, source)?;
+                // Until the chain tells the slot, no set is known to be a future one.
+                let limits_future = source == Source::Chain && !self.is_slot_a_guess();
+                self.addresses.check_room(
+                    self.sets.terms.calendar,
+                    now.max(told),
+                    &set,
+                    limits_future,
+                )?;
             }
         }
         let is_new = !self.sets.sequence.contains_key(&slot);
