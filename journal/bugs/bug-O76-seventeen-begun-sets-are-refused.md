@@ -6,6 +6,6 @@
 
 **The cause.** Future sets were counted from the slot that the node had guessed.
 
-**The fix.** That limit applies only once the node has been told a slot. The limit on all sets in memory still does.
+**The fix.** That limit applies only once the node has been told a slot, or its peers agree with its guess. The limit on all sets in memory still does.
 
 **Tests.** `test_a_node_that_was_away_takes_every_set_of_the_retained_slots`.

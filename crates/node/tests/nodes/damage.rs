@@ -96,7 +96,7 @@ async fn a_deleted_directory_is_made_again_with_all_that_was_acknowledged() {
         node.advance_slot(2).await.unwrap();
     }
     let later = nodes[2].publish(2, block(2, 90_000)).await.unwrap().root();
-    eventually(async || !nodes[1].custody(later).unwrap().is_empty()).await;
+    eventually(async || nodes[1].custody(later).is_ok_and(|it| !it.is_empty())).await;
     let acknowledged = nodes[1].custody(later).unwrap();
     eventually(async || unreadable(&nodes[1], root, &owed).await == 0).await;
     nodes[1].shutdown().await;

@@ -16,15 +16,15 @@ fn a_node_with_a_part_of_a_supplied_block_waits_for_the_rest() {
         let root = supplied(&mut net, [0, 1]);
         net.run(10);
         net.nodes[1].withholds = true;
+        let layout = net.commitment(root).layout();
         let chunks = &mut net.nodes[0].disk.roots.get_mut(&root).unwrap().0;
-        chunks.remove(0);
+        // That leaves one chunk too few.
+        let lost = chunks.difference(&(1..layout.k()).into());
+        *chunks = chunks.difference(&lost);
         if does_restart {
             net.restart(0);
         } else {
-            net.input(
-                0,
-                crate::Input::Disk(crate::DiskNews::Lost(root, (0..1).into(), Vec::new())),
-            );
+            net.input(0, crate::Input::Disk(crate::DiskNews::Lost(root, lost, Vec::new())));
         }
         assert!(!net.run_until(10, |net| is_ready(net, 0)), "{does_restart}");
         net.nodes[1].withholds = false;

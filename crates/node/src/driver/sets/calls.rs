@@ -265,8 +265,9 @@ impl Driver {
                 }
                 self.sets.check_overlap(&self.addresses, &set)?;
                 let told = self.store().told().filter(|_| self.is_slot_a_guess()).unwrap_or(0);
-                // Until the chain tells the slot, no set is known to be a future one.
-                let limits_future = source == Source::Chain && !self.is_slot_a_guess();
+                // No set is known to be a future one until the chain tells the slot, or peers agree with the guess.
+                let knows_slot = !self.is_slot_a_guess() || self.swarm().is_caught_up();
+                let limits_future = source == Source::Chain && knows_slot;
                 self.addresses.check_room(
                     self.sets.terms.calendar,
                     now.max(told),

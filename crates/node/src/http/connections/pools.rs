@@ -7,6 +7,7 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use rustix::process::{Resource, getrlimit};
 
@@ -26,6 +27,9 @@ pub const MAX_MONITOR_POOL: usize = 64;
 const DESCRIPTORS_PER_CONNECTION: u64 = 5;
 const DESCRIPTORS_PER_GUEST: u64 = 16;
 
+/// The oldest request that waits makes way once in this long, so that none can hold its place for ever.
+const OLDEST_GAP: Duration = Duration::from_secs(1);
+
 type Pool = Mutex<HashMap<u64, Arc<Connection>>>;
 
 pub struct Pools {
@@ -36,6 +40,8 @@ pub struct Pools {
     /// How many turns strangers have had. They queue for its lock, which is fair.
     pub turns: tokio::sync::Mutex<u64>,
     pub shed: ShedCounts,
+    /// When the oldest request that waits was last made to go.
+    oldest_closed_at: Mutex<Option<Instant>>,
 }
 
 impl Pools {
@@ -43,14 +49,24 @@ impl Pools {
         let shares = Shares::of(descriptors(), max_pool, has_lobby);
         let (strangers, trusted, turns) = Default::default();
         let (max_strangers, max_trusted) = (shares.strangers, shares.trusted);
-        Self { max_strangers, max_trusted, strangers, trusted, turns, shed }
+        Self {
+            max_strangers,
+            max_trusted,
+            strangers,
+            trusted,
+            turns,
+            shed,
+            oldest_closed_at: Mutex::default(),
+        }
     }
 
     pub fn admit(&self, pool: &Pool, newcomer: &Arc<Connection>, reason: Shed) {
         let mut members = locked(pool);
         let is_trusted = std::ptr::eq(pool, &self.trusted);
         if members.len() >= if is_trusted { self.max_trusted } else { self.max_strangers } {
-            if let Some(member) = next_to_go(members.values()).and_then(|id| members.remove(&id)) {
+            if let Some(member) = next_to_go(members.values(), &mut locked(&self.oldest_closed_at))
+                .and_then(|id| members.remove(&id))
+            {
                 member.evict();
                 self.shed.count(reason);
             }
@@ -68,9 +84,12 @@ enum Use {
     Transferring,
 }
 
-/// The member that makes way. Of idle ones that is the quietest. Of requests that wait it is the median: the oldest are
+/// The member that makes way. Of idle ones that is the quietest. Of requests that wait it is mostly the median: the oldest are
 /// about to be answered, and the newest have had no chance. Clients that come straight back thus cannot stop all work.
-fn next_to_go<'a>(members: impl Iterator<Item = &'a Arc<Connection>>) -> Option<u64> {
+fn next_to_go<'a>(
+    members: impl Iterator<Item = &'a Arc<Connection>>,
+    oldest_closed_at: &mut Option<Instant>,
+) -> Option<u64> {
     let mut members = Vec::from_iter(members.map(|member| {
         let activity = locked(&member.activity);
         let is_uploading = activity.is_waiting && activity.has_body && !activity.upload.has_ended();
@@ -83,7 +102,16 @@ fn next_to_go<'a>(members: impl Iterator<Item = &'a Arc<Connection>>) -> Option<
     }));
     let lowest = members.iter().map(|it| it.0).min()?;
     members.retain(|it| it.0 == lowest);
-    let nth = if lowest.1 == Use::Idle { 0 } else { (members.len() - 1) / 2 };
+    let nth = match lowest.1 {
+        Use::Idle => 0,
+        _ if oldest_closed_at.is_some_and(|at| at.elapsed() < OLDEST_GAP) => {
+            (members.len() - 1) / 2
+        }
+        _ => {
+            *oldest_closed_at = Some(Instant::now());
+            0
+        }
+    };
     Some(members.select_nth_unstable(nth).1.2)
 }
 
@@ -122,9 +150,11 @@ mod tests {
 
     #[tokio::test]
     async fn readers_make_way_before_the_full_token_however_quiet_that_is() {
-        let (strangers, trusted, turns, shed) = Default::default();
-        let pools =
-            Arc::new(Pools { max_strangers: 1, max_trusted: 2, strangers, trusted, turns, shed });
+        let pools = Arc::new(Pools {
+            max_strangers: 1,
+            max_trusted: 2,
+            ..Pools::new(2, false, Default::default())
+        });
         let accesses = [Access::Full, Access::ReadOnly, Access::ReadOnly, Access::ReadOnly];
         let sockets = Vec::from_iter(accesses.into_iter().zip(0..).map(|(access, id)| {
             let (stream, _) = tokio::net::UnixStream::pair().unwrap();
