@@ -374,7 +374,11 @@ impl Builder {
 
     fn terms(&self) -> Terms {
         let follower = self.following.upstreams.first().map(|_| self.config.key.public());
-        Terms { calendar: self.config.calendar(), follower }
+        Terms {
+            calendar: self.config.calendar(),
+            follower,
+            is_trusting: self.config.trusts_upstreams,
+        }
     }
 
     fn given_slot(&self) -> Slot {

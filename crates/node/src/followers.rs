@@ -16,7 +16,7 @@ pub const MAX_FOLLOWERS: usize = 256;
 /// In a public network a node has so many places for strangers, unless its operator gives a number. That is twice the most
 /// seats, since followers try several sources for each that they keep.
 const PUBLIC_PLACES: usize = 128;
-/// One in so many of those is only for brief visits, so that a full node can still refer newcomers to others.
+/// In a public network, one in so many places for strangers is only for brief visits, so that a full node can still refer newcomers to others.
 const BRIEF_PART: usize = 4;
 
 /// A node that a follower gets its blocks from. It is written `KEY`, or `KEY@HOST:PORT`.
@@ -207,8 +207,10 @@ impl Places {
     ) -> Vec<PeerId> {
         let room = if self.is_public { MAX_FOLLOWERS.saturating_sub(listed.len()) } else { 0 };
         let public = PUBLIC_PLACES.min(room);
-        self.lasting = others.unwrap_or(public - public / BRIEF_PART);
         let mut others = others.unwrap_or(public);
+        // A sole place stays a lasting one, or no stranger could stay at all.
+        let brief = if self.is_public && others > 1 { others.div_ceil(BRIEF_PART) } else { 0 };
+        self.lasting = others - brief;
         let (mut waiting, mut displaced) = (BTreeSet::from_iter(listed), Vec::new());
         for (at, place) in self.own.iter_mut().enumerate() {
             *place = match place.key() {
@@ -295,6 +297,13 @@ impl Places {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_public_node_keeps_some_of_any_number_of_places_for_brief_visits() {
+        let lasting = |others, is_public| Places::new(&[], others, is_public).lasting;
+        assert_eq!([1, 2, 8].map(|others| lasting(Some(others), true)), [1, 1, 6]);
+        assert_eq!([lasting(None, true), lasting(Some(8), false)], [96, 8]);
+    }
 
     #[test]
     fn a_new_list_displaces_only_those_for_whom_there_is_no_room() {

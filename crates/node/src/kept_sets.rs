@@ -75,7 +75,7 @@ impl Save {
         epochs.mark(&self.marks)?;
         self.withdrawn.iter().try_for_each(|&slot| epochs.withdraw(slot))?;
         let lacking = epochs.lacking(self.sets.keys().copied())?;
-        let is_due = |slot| lacking.contains(slot) || self.unsaved.contains(slot);
+        let is_due = |slot: &Slot| lacking.contains(slot) || self.unsaved.contains(slot);
         for (&slot, set) in self.sets.iter().filter(|(slot, _)| is_due(slot)) {
             let written = set.as_ref().and_then(|set| set.written());
             let json = written.map(|written| serde_json::to_vec(&written)).transpose()?;
@@ -87,10 +87,11 @@ impl Save {
             }
         }
         self.named.iter().try_for_each(|named| epochs.set_named(named))?;
-        if self.merges {
-            epochs.mark(&Marks { are_merged: true, ..Marks::default() })
-        } else {
-            Ok(())
+        // The sets that have just got their files can now be marked as taken.
+        if self.merges || self.sets.keys().any(is_due) {
+            let taken = self.marks.taken.clone();
+            epochs.mark(&Marks { taken, are_merged: self.merges, ..Marks::default() })?;
         }
+        Ok(())
     }
 }

@@ -270,7 +270,7 @@ mod tests {
     #[test]
     fn an_invalid_block_is_counted_though_it_has_no_slot() {
         let config = Config::new(ChainId::named("test"), SecretKey::from_bytes([1; 32]), [0; 32]);
-        let metrics = Metrics::new(config.calendar());
+        let mut metrics = Metrics::new(config.calendar());
         for is_valid in [false, true] {
             metrics.observe(0, &News::Verdict(swell_codec::Root::from_bytes([0; 32]), is_valid));
         }

@@ -159,12 +159,16 @@ impl Epochs {
         named.write(&*self.disk)
     }
 
-    /// Sees that the marks say this too, durably.
+    /// Sees that the marks say this too, durably. A set is marked as taken only once it has a file, since a mark with no
+    /// file says that the set was withdrawn.
     pub fn mark(&self, marks: &Marks) -> io::Result<()> {
         let had = self.marks()?;
         let given = marks.given.difference(&had.given);
         let mut names = Vec::from_iter(given.map(|slot| format!("{slot}{GIVEN_SUFFIX}")));
-        names.extend(marks.taken.difference(&had.taken).map(|set| mark_of(set, TAKEN_SUFFIX)));
+        let taken = Vec::from_iter(marks.taken.difference(&had.taken));
+        let filed = if taken.is_empty() { BTreeSet::new() } else { self.first_slots()? };
+        let taken = taken.into_iter().filter(|set| filed.contains(&set.0));
+        names.extend(taken.map(|set| mark_of(set, TAKEN_SUFFIX)));
         let withdrawn = marks.withdrawn.difference(&had.withdrawn);
         names.extend(withdrawn.map(|set| mark_of(set, WITHDRAWN_SUFFIX)));
         if had.taken.len() > 2 * MAX_TAKEN {

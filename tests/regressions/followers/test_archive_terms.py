@@ -91,7 +91,7 @@ def test_blocks_of_a_restart_stay_after_an_upstream_has_left_the_set(network, tr
 @pytest.mark.bug("L73")
 @pytest.mark.seconds(25)
 def test_blocks_that_a_client_has_fetched_or_supplied_stay(network):
-    """The supplies would fill their room, which must be free again after the network's retention."""
+    """The supplies would fill their room, which must be free after the network's retention."""
     net = network(4, *by_clock(100, 50), "--schedule", 0, "--max-block-bytes", 2000)
     archive = net.add_follower(net[1:3])
     archive.flags += KEEPS

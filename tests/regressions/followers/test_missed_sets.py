@@ -70,7 +70,8 @@ def test_the_feed_skips_no_slot_in_silence_if_each_slot_has_a_new_set(network, t
 @pytest.mark.seconds(20)
 def test_a_follower_that_is_ready_has_every_retained_set(network, trigger):
     net, follower, blocks = stop_among_many_sets(network, trigger)
-    sets = [[it["first_slot"] for it in node.call("/v1/epochs").json] for node in (net[1], follower)]
+    both = net[1], follower
+    sets = [[it["first_slot"] for it in node.call("/v1/epochs").json] for node in both]
     assert sets[0] == sets[1]
     assert follower.fetch("ab" * 32, 500).error == "missing"
     for slot, root in blocks.items():

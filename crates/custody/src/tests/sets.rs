@@ -112,3 +112,26 @@ fn a_leaver_that_restarts_without_its_set_refuses_supplies_and_a_joiner_takes_th
         assert_eq!(net.supply(3, root), answer);
     }
 }
+
+#[test]
+fn a_past_set_is_in_doubt_only_at_the_node_whose_peers_did_not_go_by_it() {
+    for (count, differs) in [(4, false), (4, true), (12, false), (140, true), (140, false)] {
+        let mut net = Net::new(count, 0, by_default);
+        let all = Vec::from_iter(0..count);
+        give_set(&mut net, &[1], 10, 2);
+        give_set(&mut net, if differs { &all } else { &[] }, 10, 3);
+        give_set(&mut net, &all, 20, 0);
+        net.stop(3);
+        net.advance(25);
+        net.run(10);
+        let doubts = |node: usize, slot| {
+            let (custody, members) = net.nodes[node].process.as_ref().unwrap();
+            let mut members = members.clone();
+            members.set_standing(custody.standing(&members));
+            members.is_in_unknown_set(slot)
+        };
+        let doubted = [9, 10, 19, 20].map(|slot| doubts(1, slot));
+        assert_eq!(doubted, [false, true, true, false], "{count} {differs}");
+        assert!(!doubts(0, 10) && !doubts(2, 10), "{count} {differs}");
+    }
+}

@@ -5,6 +5,7 @@
 //! [`View`], so no other module knows the difference.
 
 mod agreement;
+mod contested;
 mod notes;
 mod pace;
 mod peers;

@@ -9,10 +9,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use swell_types::quorum::{self, Weight};
 use swell_types::seam::{Report, Standing};
-use swell_types::wire::lookup::{Lookup, PAST_SETS_PER_MESSAGE, SetNotes, Setup};
+use swell_types::wire::lookup::{
+    Lookup, PAST_SETS_PER_MESSAGE, PRINTS_PER_MESSAGE, SetNotes, Setup,
+};
 use swell_types::wire::{Control, List};
 use swell_types::{Config, IndexSet, MAX_EXPIRED_SETS, Membership, PeerId, Slot};
 
+use super::contested::{self, History, Objection, Print};
 use super::{notes, setup};
 use crate::cx::Cx;
 use crate::links::is_follower;
@@ -31,6 +34,7 @@ struct Word {
     lacked: BTreeSet<Slot>,
     /// Those of the latest past sets that the peer has named.
     past: BTreeSet<Slot>,
+    history: History,
     notes: SetNotes,
     is_outdated: bool,
 }
@@ -39,6 +43,9 @@ struct Word {
 pub struct UnknownSets {
     /// This node's own past sets, which every link has been told.
     own: Vec<Slot>,
+    /// The latest of them that are retained, and the current one, with their fingerprints.
+    prints: Vec<Print>,
+    current: Option<Print>,
     /// One for each admitted validator or upstream at most.
     words: BTreeMap<PeerId, Word>,
     /// This node's own, which every link has been told.
@@ -90,6 +97,12 @@ fn tell(cx: &mut Cx, peer: PeerId, first_slots: &[Slot]) {
     }
 }
 
+fn tell_prints(cx: &mut Cx, peer: PeerId, sets: &[Print]) {
+    for page in sets.chunks(PRINTS_PER_MESSAGE) {
+        cx.send(peer, Lookup::PastPrints { sets: List(page.to_vec()) });
+    }
+}
+
 impl UnknownSets {
     pub fn new(config: &Config) -> Self {
         Self { withdrawn: config.withdrawn_sets.iter().copied().collect(), ..Self::default() }
@@ -109,6 +122,8 @@ impl UnknownSets {
             Report::LinkUp(peer) => {
                 self.words.entry(*peer).and_modify(|word| word.is_outdated = true);
                 self.greet(cx, *peer);
+                // A bulletin repeats the greeting in a signed list, to which no kind can be added.
+                tell_prints(cx, *peer, &self.prints);
             }
             Report::Message(peer, message) if !is_follower(*peer) => match &**message {
                 Control::Lookup { message: Lookup::PastSets { first_slots } } => {
@@ -118,7 +133,14 @@ impl UnknownSets {
                     if let Some(&first) = past.iter().nth_back(MAX_PAST - 1) {
                         *past = past.split_off(&first);
                     }
+                    self.compare_history(*peer, &[]);
                     self.review(cx);
+                }
+                Control::Lookup { message: Lookup::PastPrints { sets } } => {
+                    self.on_named(cx, *peer, std::iter::empty());
+                    if self.compare_history(*peer, &sets.0) {
+                        self.review(cx);
+                    }
                 }
                 Control::Lookup { message: Lookup::SetNotes { notes } } => {
                     self.on_named(cx, *peer, std::iter::empty());
@@ -181,6 +203,63 @@ impl UnknownSets {
             self.review(cx);
         }
         self.on_named(cx, peer, setup.sets.0.iter().map(|set| set.0));
+        self.words.entry(peer).or_default().history.current = setup::first_slot(setup);
+        // A coming set may yet be withdrawn.
+        if self.compare_history(peer, &setup.sets.0[..setup.sets.0.len().min(1)]) {
+            self.review(cx);
+        }
+    }
+
+    /// Adds these fingerprints to a peer's word, and says whether its objections to this node's sets have changed.
+    fn compare_history(&mut self, peer: PeerId, prints: &[Print]) -> bool {
+        let Word { history, past, .. } = self.words.entry(peer).or_default();
+        history.add(prints);
+        history.compare(&self.prints, past)
+    }
+
+    /// Tells each link of the past sets that no setup has shown as current, and compares them with each peer's.
+    fn take_prints(&mut self, cx: &mut Cx) {
+        let (prints, current) = (contested::own_prints(cx.members), cx.members.current_epoch());
+        let shown = self.current.replace((current.first_slot(), current.fingerprint()));
+        if prints == self.prints {
+            return;
+        }
+        let is_new = |it: &Print| Some(*it) != shown && self.prints.binary_search(it).is_err();
+        let new = Vec::from_iter(prints.iter().copied().filter(is_new));
+        for link in &cx.links.all {
+            tell_prints(cx, link.peer, &new);
+        }
+        self.prints = prints;
+        for word in self.words.values_mut() {
+            word.history.compare(&self.prints, &word.past);
+        }
+    }
+
+    /// This node's past sets that an honest peer objects to. Peers with new disks may all lack a true set, so a set
+    /// that they only lack stands while an honest node has it. Peers stop naming a set when it expires, so a doubt that
+    /// has lasted until then stays for as long as the set does.
+    fn find_contested(&self, cx: &Cx) -> Option<[Slot; 2]> {
+        let mut objectors = BTreeMap::<_, IndexSet>::new();
+        for (peer, word) in &self.words {
+            for &objection in &word.history.objections {
+                objectors.entry(objection).or_default().insert(peer.0);
+            }
+        }
+        let is_backed = |slot: Slot| {
+            let holders = self.words.iter().filter(|it| it.1.past.contains(&slot)).map(|it| *it.0);
+            let weight = Weight::of(cx.quorum.epoch(), holders.clone().chain(cx.members.me()));
+            !cx.is_follower()
+                && (weight.includes_honest()
+                    || cx.quorum.includes_honest(&holders.map(|it| it.0).collect()))
+        };
+        let upheld = objectors.into_iter().filter(|&((slot, objection), ref peers)| {
+            self.include_honest(cx, peers) && (objection == Objection::Differs || !is_backed(slot))
+        });
+        let compared = self.prints.first().or(self.current.as_ref()).map_or(0, |it| it.0);
+        let earlier = self.found.contested_sets.into_iter().flatten();
+        let expired = earlier.filter(|&slot| slot < compared && cx.members.has_epoch(slot));
+        let slots = BTreeSet::from_iter(upheld.map(|it| it.0.0).chain(expired));
+        Some([*slots.first()?, *slots.last()?])
     }
 
     fn on_named(&mut self, cx: &mut Cx, peer: PeerId, first_slots: impl Iterator<Item = Slot>) {
@@ -215,13 +294,12 @@ impl UnknownSets {
             tell(cx, link.peer, &new);
         }
         self.own = own;
+        self.take_prints(cx);
         self.take_notes(cx);
         self.first_owed_set = first_owed_set(cx);
         self.words.retain(|&peer, word| {
             word.lacked.retain(|&first_slot| is_lacked(members, first_slot));
-            let is_empty =
-                word.lacked.is_empty() && word.past.is_empty() && word.notes == SetNotes::default();
-            cx.is_follower() || (!is_empty && members.admits(peer))
+            cx.is_follower() || members.admits(peer)
         });
         self.review(cx);
     }
@@ -252,6 +330,7 @@ impl UnknownSets {
         let (before, past_before) = (self.found.missed_sets, self.found.lacked_past);
         let current = cx.members.current_epoch().first_slot();
         self.found.missed_sets = self.honest_span(cx, |word| word.lacked.range(..current));
+        self.found.contested_sets = self.find_contested(cx);
         let is_outrun = |it: &&Slot| !cx.members.has_epoch(**it) && !is_lacked(cx.members, **it);
         let owed = first_owed_set(cx)..;
         self.found.lacked_past =
@@ -291,6 +370,10 @@ impl UnknownSets {
         }
         // The stakes of the set in question may be the very mistake, so those before it count.
         let are_enough = |slot: Slot, peers: &IndexSet| match cx.is_follower() {
+            // A set from tips rests on most upstreams, and so must its withdrawal.
+            true if cx.config.trusts_upstreams => {
+                2 * peers.len() as usize > cx.config.upstreams.len()
+            }
             true => self.include_honest(cx, peers),
             false => {
                 (cx.members.epoch_of(slot.saturating_sub(1)))

@@ -47,6 +47,8 @@ pub struct Terms {
     pub calendar: Calendar,
     /// A follower's own key, which no set may have.
     pub follower: Option<PublicKey>,
+    /// True at a follower that takes sets from tips.
+    pub is_trusting: bool,
 }
 
 impl Terms {
@@ -93,7 +95,7 @@ pub struct Sets {
     built: Vec<Slot>,
     /// Those of the roster file's.
     filed: BTreeSet<Slot>,
-    /// Those that this process has been given, and that do not rest on its disk alone.
+    /// Those that this process has been given, and that do not rest on its disk or on tips alone.
     confirmed: BTreeSet<Slot>,
     /// Those that the disk is not known to have. One that is absent is written as a gap.
     unsaved: BTreeMap<Slot, Option<Arc<ValidatorSet>>>,
@@ -194,11 +196,13 @@ impl Sets {
             || print_at(book, first_slot).is_some_and(|own| own != print)
     }
 
-    /// True if this withdrawn set is in use, and only a disk from before its withdrawal has brought it back.
+    /// True if this withdrawn set is in use, and only tips or a disk from before its withdrawal have brought it.
+    /// Of a disputed slot, the disk's set is the one in use.
     fn is_brought_back(&self, book: &AddressBook, set @ (first_slot, print): (Slot, u64)) -> bool {
         print_at(book, first_slot) == Some(print)
             && first_slot > self.built[0]
-            && !self.confirmed.contains(&first_slot)
+            && (!self.confirmed.contains(&first_slot)
+                || self.sequence.get(&first_slot) == Some(&State::Disputed))
             && !self.marks.withdrawn.contains(&set)
     }
 
@@ -327,7 +331,8 @@ impl Sets {
     fn on_given(&mut self, set: Arc<ValidatorSet>, source: Source) {
         // The operator may withdraw a set of the roster's, by deleting its file too.
         let slot = set.first_slot;
-        self.confirmed.insert(slot);
+        // The upstreams that have vouched for a set can withdraw it.
+        self.confirmed.extend((source != Source::Tips).then_some(slot));
         if source == Source::Roster {
             self.filed.insert(slot);
         } else if !self.filed.contains(&slot) {

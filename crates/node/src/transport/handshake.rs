@@ -22,7 +22,8 @@ use super::gate::Admission;
 use super::session::Stage;
 use super::version::VERSION;
 use super::{
-    Kind, NO_COMMON_VERSION, OVER_ALLOWANCE, REPLACED, STRANGER, Transport, WARNINGS, lookup, quic,
+    Kind, NO_COMMON_VERSION, OVER_ALLOWANCE, REPLACED, STANDBY, STRANGER, Transport, WARNINGS,
+    lookup, quic,
 };
 use crate::clock::Now;
 
@@ -200,7 +201,9 @@ impl Transport {
 
         let old = self.by_peer.get(&peer).and_then(|old| self.sessions[old.0].as_ref());
         let has_crossed = old.is_some_and(|old| old.stage == Stage::Unconfirmed(peer));
-        if self.twins.is_standby() || (has_crossed && Some(self.key) < key) {
+        if self.twins.is_standby() {
+            return self.remove(now, handle, STANDBY);
+        } else if has_crossed && Some(self.key) < key {
             return self.remove(now, handle, REPLACED);
         }
         let allowance = *self.allowance(peer);
@@ -308,6 +311,11 @@ pub fn refused_in(error: &ConnectionError) -> Option<swell_protocol::Slot> {
         }
         _ => None,
     }
+}
+
+/// True if the other end has the right key, and is not its active process. That counts as a failed dial.
+pub fn is_standby(error: &ConnectionError) -> bool {
+    matches!(error, ConnectionError::ApplicationClosed(it) if it.error_code == STANDBY.into())
 }
 
 /// Whether the two ends are of different chains.

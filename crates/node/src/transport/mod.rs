@@ -98,6 +98,8 @@ const REPLACED: u32 = 1;
 const STRANGER: u32 = 2;
 const NO_COMMON_VERSION: u32 = 3;
 const OVER_ALLOWANCE: u32 = 4;
+/// The process stands by, so the dialler must look for its key elsewhere.
+const STANDBY: u32 = 6;
 
 /// Anybody can cause a warning, so they are rationed.
 const WARNINGS: Rate = Rate::every(Duration::from_secs(10), 3);
@@ -427,6 +429,8 @@ impl Transport {
                         self.refusals
                             .extend(handshake::refused_in(&reason).map(|slot| (peer, slot)));
                     }
+                    self.unreached
+                        .extend(session.peer().filter(|_| handshake::is_standby(&reason)));
                     self.explain(now, remote, &reason);
                     // A process that stops sends its last beacon and the close together.
                     self.pass_on_twin_frames(now, handle);

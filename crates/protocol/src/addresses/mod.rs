@@ -233,8 +233,7 @@ impl Directory {
                 if has_answered {
                     self.events.probe_answered += 1;
                     self.on_handshake(key, address);
-                    let lost = self.searches.restart(&key);
-                    self.actions.extend(lost.map(|peer| Action::Driver(Output::Dial(peer, key))));
+                    self.dial_if_lost(key);
                 } else {
                     self.events.probe_failed += 1;
                 }
@@ -320,7 +319,16 @@ impl Directory {
             let is_listed = self.book.prove(&key, neighbour.address);
             neighbour.is_outdated |= !is_listed && !neighbour.has_shown(&self.book);
         }
+        // No probe's answer will lead to a dial if the key is back at a proven address, or at the roster's.
+        if self.book.get(&key).is_some_and(|known| known.unproven().next().is_none()) {
+            self.dial_if_lost(key);
+        }
         self.probe(now);
+    }
+
+    fn dial_if_lost(&mut self, key: PublicKey) {
+        let lost = self.searches.restart(&key);
+        self.actions.extend(lost.map(|peer| Action::Driver(Output::Dial(peer, key))));
     }
 
     fn on_handshake(&mut self, key: PublicKey, address: SocketAddr) {

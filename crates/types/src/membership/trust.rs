@@ -84,14 +84,25 @@ impl Membership {
     /// The first slot of the oldest set that has begun at honest peers, and that this node lacks.
     pub fn first_unknown_set(&self) -> Option<Slot> {
         let current = self.standing.unknown_set_from.filter(|&first| first <= self.slot);
-        self.missed_sets().map(|[first, _]| first).or(current)
+        self.missed_sets().map(|[first, _]| first).or(self.first_contested_set()).or(current)
     }
 
-    /// True if peers have shown that `slot` may belong to a later set than this node has for it.
+    /// The first slot of this node's oldest set that honest peers did not go by, while such a set has a retained slot.
+    pub fn first_contested_set(&self) -> Option<Slot> {
+        let [first, last] = self.standing.contested_sets?;
+        self.epoch_of(self.oldest_slot()).is_none_or(|it| it.first_slot() <= last).then_some(first)
+    }
+
+    fn is_in_contested_set(&self, slot: Slot) -> bool {
+        let sets = self.standing.contested_sets.zip(self.epoch_of(slot));
+        sets.is_some_and(|([first, last], own)| (first..=last).contains(&own.first_slot()))
+    }
+
+    /// True if peers have shown that `slot` may belong to another set than this node has for it.
     pub fn is_in_unknown_set(&self, slot: Slot) -> bool {
         let coming = self.standing.unknown_set_from.map(|first| [first; 2]);
         let mut unknown = coming.into_iter().chain(self.standing.missed_sets);
-        unknown.any(|sets| self.may_be_in(sets, slot))
+        unknown.any(|sets| self.may_be_in(sets, slot)) || self.is_in_contested_set(slot)
     }
 
     /// The same for the sets of slots that are no longer retained. A chain need not give those again.
@@ -139,6 +150,10 @@ impl Membership {
     /// The slot from which this node has every set that peers have named, if they name its sets now.
     pub fn named_from(&self) -> Option<Slot> {
         let [from, until] = self.named?;
+        let from = match self.standing.contested_sets {
+            Some(_) => from.max(self.epoch_of(self.oldest_slot())?.first_slot()),
+            None => from,
+        };
         (until == Slot::MAX && self.first_unknown_set().is_none()).then_some(from)
     }
 

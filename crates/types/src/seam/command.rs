@@ -112,6 +112,8 @@ pub struct Standing {
     pub lacked_past: Option<[Slot; 2]>,
     /// The first slot of such a set that has a validator who is in no later one.
     pub lacked_leavers: Option<Slot>,
+    /// Where the first and the last begin of this node's own past sets that honest validators did not go by.
+    pub contested_sets: Option<[Slot; 2]>,
     /// An honest validator has no room for the sets before this slot, so it cannot name those that this node lacks.
     pub unnamed_before: Slot,
     /// From this slot on, this node has all the past sets that an honest validator has named.

@@ -37,6 +37,8 @@ wire_enum! {
         12 => PastSets { first_slots: List<Slot, PAST_SETS_PER_MESSAGE> },
         /// What `PastSets` does not say. It follows every change, and opens a link unless it is empty.
         20 => SetNotes { notes: SetNotes },
+        /// The first slots and the fingerprints of the sender's retained past sets, unless a setup on this link has had them.
+        21 => PastPrints { sets: List<(Slot, u64), PRINTS_PER_MESSAGE> },
     }
 }
 
@@ -58,6 +60,9 @@ pub const MAX_NOTED_SETS: usize = 32;
 
 /// So many first slots fit one short packet.
 pub const PAST_SETS_PER_MESSAGE: usize = 128;
+
+/// So many first slots with fingerprints fit one short packet.
+pub const PRINTS_PER_MESSAGE: usize = 64;
 
 /// A [`Setup`] lists the current validator set, and as many coming ones as a node takes.
 pub const MAX_LISTED_SETS: usize = 17;

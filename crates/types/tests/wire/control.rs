@@ -118,6 +118,7 @@ fn lookups(header: Header, receipt: &Receipt) -> Vec<(&'static str, Control)> {
         ("Lookup::Status", Lookup::Status { nonce: Some(nonce), state }),
         ("Lookup::Summary", Lookup::Summary { nonce: None, summary }),
         ("Lookup::Linked", Lookup::Linked { set: 7, positions: List(vec![1, 300]) }),
+        ("Lookup::PastPrints", Lookup::PastPrints { sets: List(vec![(10, 77), (300, 1 << 60)]) }),
         ("Lookup::PastSets", Lookup::PastSets { first_slots: List(vec![10, 300]) }),
         (
             "Lookup::SetNotes",

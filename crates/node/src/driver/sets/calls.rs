@@ -95,8 +95,16 @@ impl Driver {
     pub fn has_dropped_set(&self) -> Option<bool> {
         let (sets, dropped) = (&self.sets, State::Withdrawn { has_file: false });
         let has_dropped = sets.sequence.values().any(|it| *it == dropped);
+        let heard = self.swarm().epochs_of_peers().len();
+        let awaits_upstreams =
+            sets.terms.is_trusting && 2 * heard <= self.addresses.upstreams.len();
+        let may_be_withdrawn = |(first_slot, state): (Slot, &State)| {
+            sets.is_left_out(first_slot)
+                || *state == State::Disputed
+                || (awaits_upstreams && !sets.confirmed.contains(&first_slot))
+        };
         let is_open = self.withdrawn_sets().next().is_some()
-            || (sets.unexpired(self.swarm().slot()).any(|it| sets.is_left_out(it.0))
+            || (sets.unexpired(self.swarm().slot()).any(may_be_withdrawn)
                 && !self.swarm().is_ready());
         (has_dropped || !is_open).then_some(has_dropped)
     }
@@ -138,6 +146,13 @@ impl Driver {
                  missing; give it the sets of all retained slots, from that one on"
             )
         });
+        let contested = members.first_contested_set().map(|first| {
+            format!(
+                "peers did not go by this node's validator set of slot {first}, so it judges nothing \
+                 in those slots and calls no block missing; wait until they have expired, or withdraw \
+                 that set here and give it theirs"
+            )
+        });
         let now = self.swarm().slot();
         let named = self.missed_named_set(now).map(|first| {
             format!(
@@ -145,7 +160,11 @@ impl Driver {
                  has another for slot {now}, so it signs nothing; give it that set"
             )
         });
-        self.sets.fault(&self.addresses, now, self.is_slot_a_guess()).or(named).or(missed)
+        self.sets
+            .fault(&self.addresses, now, self.is_slot_a_guess())
+            .or(named)
+            .or(contested)
+            .or(missed)
     }
 
     /// A start that guesses its slot may be far behind, until the chain speaks.
@@ -347,9 +366,12 @@ impl Driver {
     pub(in crate::driver) fn tend_sets(&mut self) {
         self.tend_archived_sets();
         for set @ (slot, _) in Vec::from_iter(self.withdrawn_sets()) {
-            if let Some(state @ State::Sound) = self.sets.sequence.get_mut(&slot) {
+            if let Some(state @ (State::Sound | State::Disputed)) =
+                self.sets.sequence.get_mut(&slot)
+            {
                 tracing::warn!(slot, "dropping a validator set that peers have withdrawn");
                 *state = State::Withdrawn { has_file: true };
+                self.sets.confirmed.remove(&slot);
                 self.sets.marks.given.remove(&slot);
                 self.sets.marks.taken.insert(set);
             }
