@@ -31,6 +31,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     check::<Claim>(&bytes);
     check::<PinRecord>(&bytes);
     check::<GrantFile>(&bytes);
+    check::<swell_protocol::wire::claims::MarkTable>(&bytes);
     check::<Format5GrantFile>(&bytes);
     Format5GrantFile::decoded(&bytes).map(GrantFile::from).ok();
     let outline = AnyCertificate::outline(bytes.clone());

@@ -10,7 +10,7 @@ use swell_types::{PeerId, Time};
 const GRACE: Duration = Duration::from_millis(1500);
 
 /// A process that has no links may need this long to dial a quorum, if many validators are down.
-const DIALLING_TIME: Duration = Duration::from_secs(15);
+pub(crate) const DIALLING_TIME: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Hearing {

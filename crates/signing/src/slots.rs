@@ -2,6 +2,9 @@
 
 use swell_types::{Membership, Slot, Time};
 
+/// Of the rounds that can be signed on each side of the current one, so many are searched for a turn.
+const MAX_ROUNDS: usize = 256;
+
 /// True until a chain that tells its slots has told this process one.
 pub(crate) fn is_guessed(members: &Membership) -> bool {
     !members.follows_clock() && members.time_into_slot(Time::NEVER).is_none()
@@ -30,4 +33,12 @@ pub(crate) fn coming_turns(members: &Membership) -> impl Iterator<Item = Slot> +
 pub(crate) fn near_turns(members: &Membership) -> impl Iterator<Item = Slot> + '_ {
     let past = members.slot().saturating_sub(members.leeway() - 1)..members.slot();
     coming_turns(members).chain(past.filter(|&slot| members.is_my_slot(slot)))
+}
+
+/// The slots that can be signed now.
+pub(crate) fn signable(members: &Membership) -> impl Iterator<Item = Slot> + '_ {
+    let (calendar, slot, steps) = (members.calendar(), members.slot(), members.leeway() - 1);
+    let late = (calendar.before(slot, steps)..slot).rev().take(MAX_ROUNDS);
+    let early = calendar.until(slot, steps).take(MAX_ROUNDS);
+    (0..=steps).flat_map(move |it| calendar.following(slot, it)).chain(late).chain(early)
 }

@@ -248,6 +248,7 @@ impl Witness {
         for link in links.all.iter().filter(|link| link.is_live) {
             self.link_times.entry(link.peer).or_insert(cx.now..cx.now).end = cx.now;
         }
+        self.grantor.voter.on_tick();
         self.answer_due(cx);
         if !links.arriving.is_empty() {
             self.records.on_arriving_block(cx.now);

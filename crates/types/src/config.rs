@@ -68,6 +68,8 @@ pub struct Config {
     pub origin: Place,
     /// The signing guard's file, likewise.
     pub guard: Place,
+    /// The second guard file, likewise, if this process keeps one.
+    pub second_guard: Option<Place>,
     /// True if a validator set that has begun, even one that has expired, has another validator.
     pub has_had_peers: bool,
     /// The first slot and the fingerprint of each validator set that this disk knows to be withdrawn.
@@ -129,6 +131,7 @@ impl Config {
             directory: place,
             origin: Place::default(),
             guard: Place::default(),
+            second_guard: None,
             has_had_peers: false,
             withdrawn_sets: Vec::new(),
             upstreams: Vec::new(),

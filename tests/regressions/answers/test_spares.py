@@ -41,8 +41,11 @@ def case(bug, stakes, twins, side, name):
     ],
 )
 def test_a_block_is_certified_on_one_side_of_a_partition(network, stakes, twins, side):
-    net = by_clock(network, 4, stakes=stakes).up()
-    spares = with_spares(net, [net[it] for it in twins])
+    net = by_clock(network, 4, stakes=stakes)
+    if len(side) == 2:
+        # No other proposer signs with so few of its voters.
+        net[0].configure(guard="local")
+    spares = with_spares(net.up(), [net[it] for it in twins])
     Certified(net[0])
     side = [net[it] for it in side]
     with cut_off(net, side):

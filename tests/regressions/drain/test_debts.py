@@ -27,9 +27,11 @@ from rig import Node, block, happens, in_parallel, require, until
 def test_a_drain_remembers_a_block_whose_bytes_are_published_again(network, trigger, is_calm):
     """An idle chain publishes the same bytes in each slot. With two nodes down, only a quarter of
     the stake can take the block over. In the control the later slots have other bytes."""
-    net, idle = network(4, "--told-slots", "--schedule", 1).up(), b"no transactions"
+    net, idle = network(4, "--told-slots", "--schedule", 1), b"no transactions"
     node, proposer = net[:2]
-    net.advance(1)
+    # No other proposer signs with two of its three voters down.
+    proposer.configure(guard="local")
+    net.up().advance(1)
     proposer.publish(1, idle)
     for peer in [] if is_calm else net[2:]:
         peer.kill()
@@ -205,8 +207,11 @@ def test_a_drain_remembers_a_block_that_is_published_eight_more_times(network, t
     """Half of the stake is away. A small proposer's block is certified by the one other validator
     that is up, which then drains. The proposer dies after the wipe. In the control the bytes are
     published only seven more times."""
-    net = network(4, "--proposers-per-slot", "all", "--slot-ms", 500, stakes=[40, 10, 25, 25]).up()
+    net = network(4, "--proposers-per-slot", "all", "--slot-ms", 500, stakes=[40, 10, 25, 25])
     node, proposer, *away = net
+    # No other proposer goes on signing with most of its voters away.
+    proposer.configure(guard="local")
+    net.up()
     time.sleep(4)
     in_parallel(Node.kill, away)
     data, first = block(2000), net.slot()

@@ -136,7 +136,8 @@ def test_a_peers_new_disk_costs_a_restarted_proposer_no_slot(network, trigger, a
         net[1].kill()
     if also == "its_own_disk_lost":
         net[3].kill()
-        empty(net[3])
+        # Without its second guard file, it could not know whether it had signed slot 11 early.
+        net[3].disk.wipe()
     net[3].restart()
     net.advance(11)
     assert net[3].insist(11, block(), 55)

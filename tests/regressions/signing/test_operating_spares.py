@@ -153,7 +153,7 @@ def test_a_guarded_spare_does_not_sign_beside_a_host_that_has_yet_to_get_its_gua
     assert race([net[0], spare], GRANT_WAIT_S + 5)
 
 
-@pytest.mark.open
+@pytest.mark.bug("S47")
 def test_a_key_that_leaves_its_guard_refuses_a_told_slot_that_only_etcd_has(network, trigger):
     """The guarded host is cut off from its peers, and its chain is ahead of theirs. In the control
     it is ahead by one slot."""
@@ -161,7 +161,8 @@ def test_a_key_that_leaves_its_guard_refuses_a_told_slot_that_only_etcd_has(netw
     spare, slot = start_spare(net[0], 5), 9 if trigger else 6
     net.links.cut([net[0]])
     net[0].advance(slot)
-    net[0].publish(slot, block(), wait=None)
+    first = net[0].offer(slot, block())
+    require(trigger or first, "a slot that was claimed before the cut is not signed")
     net[0].kill()
     spare.stop()
     spare.configure(guard=None)
@@ -169,4 +170,22 @@ def test_a_key_that_leaves_its_guard_refuses_a_told_slot_that_only_etcd_has(netw
     spare.start().advance(5)
     take_over(spare).wait_ready()
     net.advance(slot)
-    assert not spare.offer(slot, block())
+    assert bool(first) != bool(spare.offer(slot, block()))
+
+
+@pytest.mark.bug("C175")
+@pytest.mark.seconds(70)
+def test_a_key_signs_after_an_upgrade_that_stops_both_its_hosts(network, swell, format_5, trigger):
+    """The spare ends before it has heard of the handover, as it can when both stop together.
+    In the control, the spare stops first."""
+    net = begin(network(4, *BY_CLOCK, build=format_5))
+    active, spare = net[0], start_spare(net[0])
+    time.sleep(5)
+    require(signs_soon(active, 10), "validator 0 does not sign")
+    spare.pause() if trigger else spare.stop()
+    active.stop()
+    spare.kill()
+    for node in net[1:]:
+        node.stop()
+    net.start(nodes=net.nodes, build=swell)
+    assert race([active, spare], 35), [it.readiness() for it in (active, spare)]

@@ -24,6 +24,8 @@ CLOCK = ("--slot-ms", 250)
 @pytest.mark.parametrize(("count", "offline"), [(4, 0), (10, 3), (20, 6)])
 @pytest.mark.parametrize("successor", ["spare", "new_host"])
 def test_a_crashed_node_is_replaced_within_five_seconds(network, successor, count, offline):
+    """A successor that must dial more than three voters has ten, since the cap of the last host's
+    block allows about three handshakes a second."""
     net, _ = guarded(network, count, *CLOCK)
     heir = net.add_spare(net[0])
     if successor == "spare":
@@ -37,7 +39,7 @@ def test_a_crashed_node_is_replaced_within_five_seconds(network, successor, coun
         heir.start()
     took = seconds_until_certified(net, heir, began)
     print(f"the {successor} had a block certified {took:.2f} s after the crash")
-    assert took < 5
+    assert took < (5 if count == 4 else 10)
 
 
 def test_a_clean_stop_hands_the_lease_over_at_once(network):
@@ -50,8 +52,9 @@ def test_a_clean_stop_hands_the_lease_over_at_once(network):
 
 @pytest.mark.parametrize("is_stream", [False, True], ids=["block", "open_stream"])
 def test_a_paused_machine_refuses_the_slot_that_its_clone_has_signed(network, is_stream):
-    """The original's clocks stand still, so it still has its lease and its evidence when it wakes.
-    It hears no peer then. Only etcd can tell it of the clone's block."""
+    """The original's clocks stand still, so it still has its lease, its evidence and its votes when
+    it wakes. It hears no peer then. The clone leaves it the slot that it has claimed, and signs a
+    later one."""
     net, _ = guarded(network)
     original = net[0]
     original.publish(1, block())
@@ -63,11 +66,13 @@ def test_a_paused_machine_refuses_the_slot_that_its_clone_has_signed(network, is
     with original.clock.machine_paused():
         clone.start().advance(2)
         first = clone.wait_ready().offer(2, block())
+        net.advance(4, [clone, *net[1:]])
+        later = clone.insist(4, block(), 10)
         net.links.cut([original])
-    second = stream.finish() if is_stream else original.offer(2, block())
-    # An open stream has its slot already.
-    assert not first if is_stream else first and not second
-    assert not is_stream or "to another block" in first["message"]
+    stream.finish() if is_stream else original.offer(2, block())
+    original.advance(4)
+    assert not first and "an earlier process may have signed" in first["message"]
+    assert later and not original.offer(4, block())
 
 
 def test_a_clone_of_an_open_stream_leaves_the_slot_to_its_original(network):
@@ -83,15 +88,26 @@ def test_a_clone_of_an_open_stream_leaves_the_slot_to_its_original(network):
 
 def test_a_restored_node_refuses_what_no_peer_has_seen(network):
     net, _ = guarded(network)
-    node, data = net[0], block()
+    node = net[0]
     backup = node.disk.back_up()
     with net.links.cut([node]):
-        root = node.publish(1, data, wait=None)
+        node.publish(1, block(), wait=None)
         node.kill()
     node.disk.restore(backup)
     node.start().advance(1)
-    assert "given slot 1 to another block" in node.wait_ready().offer(1, block())["message"]
-    assert node.offer(1, data).root == root
+    assert "an earlier process may have signed" in node.wait_ready().offer(1, block())["message"]
+    net.advance(3)
+    assert node.offer(3, block())
+
+
+def test_a_node_that_has_its_votes_refuses_what_only_etcd_has(network):
+    """A clone of the process's memory has its votes too, and may publish first."""
+    net, etcd = guarded(network)
+    net[0].publish(1, block())
+    names = etcd.must("get", "--prefix", "--keys-only", "/swell/").split()
+    etcd.must("put", next(name for name in names if "/slots/" in name)[:-1] + "2", "00" * 32)
+    net.advance(2)
+    assert "given slot 2 to another block" in net[0].offer(2, block())["message"]
 
 
 def test_a_node_that_is_cut_off_from_etcd_skips_its_turns_and_does_all_else(network):
@@ -146,7 +162,10 @@ def test_the_side_of_a_partition_that_has_most_of_etcd_signs(network):
     net.links.partition([active, net[1]], [spare, *net[2:]])
     assert not active.offer(1, block())
     net.advance(2)
-    assert spare.insist(2, block(), 20) and not active.offer(2, block())
+    assert not active.offer(2, block())
+    # The active node had claimed the first two slots.
+    net.advance(3)
+    assert spare.insist(3, block(), 20) and not active.offer(3, block())
 
 
 @pytest.mark.seconds(70)

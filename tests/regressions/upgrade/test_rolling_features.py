@@ -92,7 +92,7 @@ def check_stage(net, upgraded):
         assert len(others) >= 2
         for other in others:
             name = "rehearsal" if node in upgraded else "bit-63"
-            assert seen[other.key]["features"] == [name] * (other in upgraded)
+            assert seen[other.key]["features"] == ["claims"] + [name] * (other in upgraded)
             assert seen[other.key]["address"] == other.address
             assert seen[other.key]["build"].startswith("0.")
         if any(other in upgraded for other in others):
@@ -129,7 +129,7 @@ def test_status_shows_each_peers_address_build_and_features(network, rehearsal):
     net.up()
     assert happens(lambda: "bit-63" in net[0].swell("status", "--peers").stdout, 10)
     rows = [row.split() for row in net[0].swell("status", "--peers").stdout.splitlines()]
-    for peer, features in ((net[1], "bit-63"), (net[2], "-")):
+    for peer, features in ((net[1], "claims,bit-63"), (net[2], "claims")):
         address, build, shown = next(it for it in rows if it[:1] == [peer.key[:12]])[4:7]
         assert (address, shown) == (peer.address, features)
         assert f'version="{build}"' in peer.log() or f"version={build}" in peer.log()

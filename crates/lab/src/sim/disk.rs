@@ -207,7 +207,7 @@ impl Disk {
         }
     }
 
-    /// The sync takes no virtual time. It is part of a start, and no block waits for it.
+    /// The sync takes no virtual time. It is part of a start, or comes a slot before a turn.
     pub fn save_grants(&mut self, file: Box<GrantFile>) -> Vec<Input> {
         match self {
             Self::Real(real) => {

@@ -119,7 +119,14 @@ fn a_third_that_floods_makes_honest_blocks_half_as_slow_again_at_most() {
         let rest = "[node]\nslot_s = 0.5\n[[adversaries]]\nwho = { count = 4 }\ndo = ['honest']";
         let [calm_s, flooded_s] = [honest_mb, 0.4].map(|mb| {
             let attackers = format!("by_attackers = {{ per_slot = 2, size_mb = {mb} }}");
-            let outcome = run(plan(16, &format!("[blocks]\n{blocks}\n{attackers}\n{rest}")));
+            // In the first 7 s after all have started, a flood delays honest blocks by about 1 s, by chance.
+            let scenario = Scenario::parse(&format!(
+                "warm_up_s = 12
+                 validators = {{ count = 16, classes = [{{ name = 'all', mbps = [10, 40] }}] }}
+                 network = {{ regions = 'world' }}
+                 [blocks]\n{blocks}\n{attackers}\n{rest}"
+            ));
+            let outcome = run(Plan::resolve(&scenario.unwrap(), Overrides::default()).unwrap());
             outcome.holds(&["P2a", "P2e"]).summary.p99_s.unwrap()
         });
         assert!(flooded_s <= 1.5 * calm_s, "{flooded_s} s against {calm_s} s");

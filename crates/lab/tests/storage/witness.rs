@@ -6,6 +6,7 @@ use swell_lab::disk::{FaultyDisk, MemoryDisk, Unsynced};
 use swell_protocol::Header;
 use swell_protocol::signing::GrantNews;
 use swell_protocol::wire::List;
+use swell_protocol::wire::claims::{Apart, Mark};
 use swell_protocol::wire::grants::{Ancestor, GrantFile};
 use swell_store::Directory;
 
@@ -55,6 +56,32 @@ fn grants_that_were_called_saved_outlast_any_two_power_cuts() {
             store.write();
             if matches!(store.heard().grants, Some(GrantNews::Saved)) {
                 saved = number;
+            }
+        }
+        assert_eq!(saved, 4);
+    }
+}
+
+#[test]
+fn marks_that_were_called_saved_outlast_any_two_power_cuts() {
+    let file = |slot| {
+        let mark = Mark { process: [1; 8], second_guard: None, first: 0, early_in: slot };
+        let marks = Apart(List(vec![(key().public(), List(vec![mark]))]));
+        GrantFile { marks, ..GrantFile::default() }
+    };
+    for (cuts, seed) in (0..100).flat_map(|it| (0..4).map(move |seed| ([it / 10, it % 10], seed))) {
+        let (medium, mut saved) = (MemoryDisk::default(), 0);
+        for (slot, changes) in (1..).zip([100, cuts[0], cuts[1], 100]) {
+            let disk = FaultyDisk::new(Arc::new(medium.clone()), Unsynced::Torn(seed));
+            let store = open(&disk);
+            let Some(GrantNews::Read(found)) = store.heard().grants.take() else { panic!() };
+            let marks = found.into_iter().flat_map(|it| it.marks.0.0).flat_map(|it| it.1.0);
+            assert!(marks.map(|it| it.early_in).max().unwrap_or(0) >= saved, "{cuts:?}");
+            disk.cut_power_after(changes);
+            store.note_grants(file(slot));
+            store.write();
+            if matches!(store.heard().grants, Some(GrantNews::Saved)) {
+                saved = slot;
             }
         }
         assert_eq!(saved, 4);

@@ -71,8 +71,8 @@ impl Live {
         let heard_at = |&peer| Some((peer, links.get(peer)?.heard_at()));
         let mut heard = Vec::from_iter(links.linked().iter().filter_map(heard_at));
         heard.sort_unstable();
-        let features = self.all_links().map(|(peer, link)| (peer, self.features_of(link)));
-        let mut features = Vec::from_iter(features.filter(|(_, it)| !it.is_empty()));
+        let greeted = self.all_links().filter(|(_, link)| link.peer_hello().is_some());
+        let mut features = Vec::from_iter(greeted.map(|(peer, it)| (peer, self.features_of(it))));
         features.sort_unstable_by_key(|&(peer, _)| peer);
 
         let is_busy = self.transfers.is_flowing(self.cx.now) || capacity.is_downlink_full();

@@ -228,6 +228,17 @@ impl Claimant {
         self.past.released.0.contains(process) || self.lineage.stopped().any(|it| it == *process)
     }
 
+    /// The processes whose signatures this one refuses, whatever peers or a shared guard say.
+    pub fn inherited(&self) -> Vec<ProcessId> {
+        // A process with a shared guard does not go by its past, which has what voters have only guessed.
+        let released = self.past.released.0.iter().filter(|_| self.mode == GuardMode::Peers);
+        let mut all = Vec::from_iter(self.lineage.claimed().0.iter().map(|it| it.0));
+        all.extend(released);
+        all.sort_unstable();
+        all.dedup();
+        all
+    }
+
     /// A quorum grants this process a told slot, which is the current one.
     pub fn on_holding(&mut self, slot: Slot) {
         self.first_held_in.get_or_insert(slot);

@@ -1,11 +1,13 @@
 //! Grants each other validator's key to one process at a time, and syncs that before it says so.
 //!
 //! [`tenure`](super::tenure) has the rules. A validator also keeps each key's last [`Release`], for its next process.
+//! The [`Voter`]'s marks share the grants' file, and its syncs.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use swell_types::wire::List;
+use swell_types::wire::claims::Apart;
 use swell_types::wire::grants::{
     Claim, Grant, GrantFile, Intent, MAX_GRANTS, Release, Rival, Seen, Taken, Terms,
 };
@@ -15,6 +17,7 @@ use swell_types::{Membership, PeerId, PublicKey, Slot, Time};
 use super::claimant::Version;
 use super::tenure::Case;
 use super::{REVOCATION, taken};
+use crate::claims::voter::Voter;
 use crate::{Cx, Output};
 
 /// An answer waits this long for the disk, since its evidence is needed too.
@@ -64,6 +67,7 @@ pub(crate) struct Grantor {
     askers: BTreeMap<PeerId, Asker>,
     /// The links that have brought a release.
     stopped: BTreeSet<PeerId>,
+    pub voter: Voter,
     disk: Disk,
 }
 
@@ -74,6 +78,8 @@ struct Disk {
     is_failing: bool,
     /// The keys whose grants have changed since the disk was last given the file.
     unsaved: BTreeSet<PublicKey>,
+    /// The same for their marks.
+    unsaved_marks: BTreeSet<PublicKey>,
     write: Option<Write>,
     /// What the last file said of this disk's own key.
     claimant: Option<Version>,
@@ -83,12 +89,17 @@ struct Disk {
 #[derive(Clone, Debug)]
 struct Write {
     keys: BTreeSet<PublicKey>,
+    marks: BTreeSet<PublicKey>,
     since: Time,
 }
 
 impl Disk {
     fn has(&self, key: &PublicKey) -> bool {
         !self.unsaved.contains(key) && !self.write.iter().any(|it| it.keys.contains(key))
+    }
+
+    fn has_marks(&self, key: &PublicKey) -> bool {
+        !self.unsaved_marks.contains(key) && !self.write.iter().any(|it| it.marks.contains(key))
     }
 
     fn hangs(&self, now: Time) -> bool {
@@ -117,12 +128,15 @@ impl Grantor {
         Self { started_at: now, ..Self::default() }
     }
 
-    pub fn on_news(&mut self, news: &GrantNews) {
+    pub fn on_news(&mut self, news: &GrantNews, members: &Membership) {
         match news {
             GrantNews::Unread => self.disk.is_unread = true,
             GrantNews::Read(file) => {
                 self.disk.is_unread = false;
-                file.iter().for_each(|file| self.on_read(file));
+                if let Some(file) = file {
+                    self.on_read(file);
+                    self.voter.on_read(&file.marks.0, members);
+                }
             }
             GrantNews::Saved => (self.disk.write, self.disk.is_failing) = (None, false),
             GrantNews::Failed => self.disk.is_failing = true,
@@ -146,6 +160,7 @@ impl Grantor {
     /// A link has begun or ended.
     pub fn on_link(&mut self, now: Time, peer: PeerId) {
         self.stopped.remove(&peer);
+        self.voter.on_link(peer);
         self.end_renewal(now, peer);
         self.askers.remove(&peer);
     }
@@ -323,13 +338,26 @@ impl Grantor {
         if *is_granted { Terms::Granted { offer: grant.offer } } else { Terms::Unsaved }
     }
 
-    /// Gives the disk the file, if that has changed and the last is synced.
+    /// Takes the claims to slots that wait, and answers those that the disk has.
+    fn vote(&mut self, cx: &mut Cx) {
+        if self.disk.is_unread {
+            return;
+        }
+        self.disk.unsaved_marks.extend(self.voter.take_claims(cx.members));
+        // A failing or hung disk must not stop other keys, so its process votes from memory, as if the disk were then lost.
+        let is_excused = self.disk.is_failing || self.disk.hangs(cx.now);
+        self.voter.vote(cx, |key| is_excused || self.disk.has_marks(key));
+    }
+
+    /// Gives the disk the file, if that has changed and the last is synced. Sends the votes that need wait no longer.
     pub fn save(&mut self, cx: &mut Cx) {
+        self.vote(cx);
         if self.disk.is_unread || self.disk.write.is_some() {
             return;
         }
         let version = cx.claimant.version();
-        if self.disk.claimant.replace(version) == Some(version) && self.disk.unsaved.is_empty() {
+        let is_saved = self.disk.unsaved.is_empty() && self.disk.unsaved_marks.is_empty();
+        if self.disk.claimant.replace(version) == Some(version) && is_saved {
             return;
         }
         // The sets of some keys may yet be given.
@@ -338,11 +366,13 @@ impl Grantor {
             let linked = BTreeSet::from_iter(self.askers.values().map(|it| it.key));
             self.grants.retain(|key, _| held.contains(key) || linked.contains(key));
             self.releases.retain(|key, _| held.contains(key) || linked.contains(key));
+            self.voter.retain(|key| held.contains(key) || linked.contains(key));
             self.left_at.retain(|key, _| self.grants.contains_key(key));
             self.streamed.retain(|key, _| self.grants.contains_key(key));
         }
         let keys = std::mem::take(&mut self.disk.unsaved);
-        self.disk.write = Some(Write { keys, since: cx.now });
+        let marks = std::mem::take(&mut self.disk.unsaved_marks);
+        self.disk.write = Some(Write { keys, marks, since: cx.now });
         cx.outputs.extend(self.file(cx.claimant.file(cx.config, false)).map(Output::Grants));
     }
 
@@ -350,6 +380,7 @@ impl Grantor {
     pub fn file(&self, mut file: GrantFile) -> Option<Box<GrantFile>> {
         file.grants = List(self.grants.clone().into_iter().collect());
         file.releases = List(self.releases.clone().into_iter().collect());
+        file.marks = Apart(self.voter.table());
         (!self.disk.is_unread).then(|| file.into())
     }
 }

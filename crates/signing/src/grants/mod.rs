@@ -33,9 +33,9 @@ use self::lineage::Disk;
 use self::pause::Confirmations;
 use self::refusals::Refusals;
 use self::sampled::Sampled;
-use self::voters::{Rivalry, Voters};
+use self::voters::{FEW_VOTERS, Rivalry, Voters};
 use crate::Cx;
-use crate::slots::{is_false, is_guessed};
+use crate::slots::{is_false, is_guessed, signable};
 
 /// A grant lasts for this long after the last packet on its link. An idle link has one in 12 s.
 pub const LEASE: Duration = Duration::from_secs(20);
@@ -43,8 +43,6 @@ pub const LEASE: Duration = Duration::from_secs(20);
 pub const REVOCATION: Duration = Duration::from_secs(22);
 /// A validator that has granted nothing is asked again after this long.
 const RETRY: Duration = Duration::from_millis(500);
-/// With up to so many voters, all are asked. It then takes more than one lost disk to hide a holder.
-const FEW_VOTERS: usize = 16;
 /// A voter with no link is dialled this often, and a link to one is kept for this long after each tick.
 const DIAL_GAP: Duration = Duration::from_secs(3);
 const DIALS_PER_TICK: usize = 16;
@@ -201,8 +199,7 @@ impl Grants {
         let is_sampled = self.is_sampled(members.slot(), members);
         let has_few = !is_sampled && self.held.len() <= FEW_VOTERS;
         let is_turn = |slot| members.is_my_slot(slot) || (has_few && members.is_untold(slot));
-        let is_wanted =
-            pause::signable(members).any(|it| is_turn(it) && !self.is_confirmed(it, members));
+        let is_wanted = signable(members).any(|it| is_turn(it) && !self.is_confirmed(it, members));
         let mut room = if is_sampled { ANCHORS } else { usize::MAX };
         let linked = cx.linked;
         let is_in_doubt = |peer| linked.contains(&peer) && self.refusals.is_in_doubt(peer);

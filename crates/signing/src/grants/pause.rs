@@ -21,9 +21,6 @@ use crate::Cx;
 use crate::slots::could_sign;
 use crate::twins::LONGEST_PAUSE;
 
-/// Of the rounds that can be signed on each side of the current one, so many are searched for a turn.
-const MAX_ROUNDS: usize = 256;
-
 /// Compares the wall clock's slots with this process's own clock.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Pace {
@@ -117,12 +114,4 @@ impl Confirmations {
     pub fn on_chain(&mut self, members: &Membership) {
         self.confirmed.values_mut().for_each(|it| *it = members.slot().min(*it));
     }
-}
-
-/// The slots that can be signed now.
-pub(super) fn signable(members: &Membership) -> impl Iterator<Item = Slot> + '_ {
-    let (calendar, slot, steps) = (members.calendar(), members.slot(), members.leeway() - 1);
-    let late = (calendar.before(slot, steps)..slot).rev().take(MAX_ROUNDS);
-    let early = calendar.until(slot, steps).take(MAX_ROUNDS);
-    (0..=steps).flat_map(move |it| calendar.following(slot, it)).chain(late).chain(early)
 }

@@ -17,6 +17,13 @@ use swell_types::{Epoch, PeerId, PublicKey, Validator, quorum};
 /// A process that has met a twin keeps a link to each voter. With 30% of a large set's stake offline, one key in
 /// about 1,500 lacks a majority of so many.
 const MAX_VOTERS: usize = 64;
+/// A large set's claims go to so many validators, whatever their stakes. With 30% offline at random, one key in about
+/// 81,000 lacks a majority of them.
+const DRAWN_VOTERS: usize = 96;
+/// If so few validators have two thirds of a large set's stake, they can vote in the place of those that are drawn.
+const RICH_VOTERS: usize = 32;
+/// With up to so many voters, all are asked. It then takes more than one lost disk to hide a holder.
+pub(crate) const FEW_VOTERS: usize = 16;
 /// Blocks must flow with 30% of the validators offline, even if those hold most of the stake.
 const PERCENT_BY_NUMBER: usize = 65;
 
@@ -43,17 +50,9 @@ pub(crate) struct Voters {
 }
 
 impl Voters {
+    /// The voters that grant the key.
     pub fn of(key: &PublicKey, epoch: &Arc<Epoch>) -> Self {
-        let all = Vec::from_iter(quorum::validators(epoch).zip(epoch.roster().validators()));
-        let owner = all.iter().find(|(_, it)| it.key == *key).map(|it| it.0);
-        let others = all.into_iter().filter(|(_, it)| it.key != *key);
-        // Those with no stake or no address vote only where the key can link to nobody else.
-        let has_address = |it: &Validator| it.address.is_some();
-        let is_public = owner.and_then(|it| epoch.validator(it)).is_none_or(has_address);
-        let class = |it: &Validator| (is_public || has_address(it), it.stake > 0, has_address(it));
-        let best = others.clone().map(|(_, it)| class(it)).max();
-        let eligible = others.filter(|(_, it)| Some(class(it)) == best);
-        let mut ranked = Vec::from_iter(eligible.map(|(peer, it)| {
+        let mut ranked = Vec::from_iter(eligible(key, epoch).map(|(peer, it)| {
             let stake = u128::from(it.stake.max(1));
             (Reverse(priority(key, &it.key, stake)), it.key, peer, stake)
         }));
@@ -61,7 +60,50 @@ impl Voters {
         let least = ranked.get(MAX_VOTERS).map_or(0, |&(Reverse(priority), ..)| priority);
         ranked.truncate(MAX_VOTERS);
         let weights = ranked.into_iter().map(|(.., peer, stake)| (peer, stake.max(least)));
-        Self { epoch: epoch.clone(), owner, weights: weights.collect(), are_sampled: least > 0 }
+        Self::new(key, epoch, weights.collect(), least > 0)
+    }
+
+    /// The voters that give the key's slots to its processes. In a small set these are all that are eligible. A large
+    /// set's are counted by number, since the 30% that are offline may hold most of the stake.
+    pub fn of_claims(key: &PublicKey, epoch: &Arc<Epoch>) -> Self {
+        if !quorum::is_large(epoch) {
+            let weights = eligible(key, epoch).map(|(peer, it)| (peer, it.stake.max(1).into()));
+            return Self::new(key, epoch, weights.collect(), false);
+        }
+        let mut all = Vec::from_iter(eligible(key, epoch));
+        all.sort_by_cached_key(|(_, it)| (Reverse(priority(key, &it.key, 1)), it.key));
+        let mut weights = BTreeMap::from_iter(all.iter().take(DRAWN_VOTERS).map(|it| (it.0, 1)));
+        all.sort_by_key(|(_, it)| Reverse(it.stake));
+        let mut rich = Vec::from_iter(all.iter().take(RICH_VOTERS).map(|it| it.0));
+        let stakes = quorum::Weight::of(epoch, rich.iter().copied().chain(owner(key, epoch)));
+        for peer in rich.drain(..).filter(|_| stakes.is_quorum()) {
+            weights.entry(peer).or_insert(0);
+        }
+        Self::new(key, epoch, weights, true)
+    }
+
+    fn new(
+        key: &PublicKey,
+        epoch: &Arc<Epoch>,
+        weights: BTreeMap<PeerId, u128>,
+        are_sampled: bool,
+    ) -> Self {
+        Self { epoch: epoch.clone(), owner: owner(key, epoch), weights, are_sampled }
+    }
+
+    /// False once the chain has corrected the set.
+    pub fn are_of(&self, epoch: &Arc<Epoch>) -> bool {
+        Arc::ptr_eq(&self.epoch, epoch)
+    }
+
+    /// True if this peer's answer can be part of a quorum.
+    pub fn may_count(&self, peer: PeerId) -> bool {
+        self.includes(peer) || (!self.are_of_large_set() && self.is_in_set(peer))
+    }
+
+    /// The order in which to dial the voters. Those with the most stake go first.
+    pub fn rank(&self, peer: PeerId) -> impl Ord + use<> {
+        Reverse(self.epoch.stake(peer))
     }
 
     pub fn peers(&self) -> impl Iterator<Item = PeerId> + '_ {
@@ -122,6 +164,25 @@ impl Voters {
         let has_margin = 3 * (own + self.weight(&is_among)) > 2 * (own + self.weight(|_| true));
         (has_margin || self.are_sampled) && self.is_majority(is_among)
     }
+}
+
+fn owner(key: &PublicKey, epoch: &Epoch) -> Option<PeerId> {
+    let mut all = quorum::validators(epoch).zip(epoch.roster().validators());
+    all.find(|(_, it)| it.key == *key).map(|it| it.0)
+}
+
+/// The other validators of a set. Those with no stake or no address vote only where the key can link to nobody else.
+fn eligible<'a>(
+    key: &PublicKey,
+    epoch: &'a Epoch,
+) -> impl Iterator<Item = (PeerId, &'a Validator)> {
+    let all = quorum::validators(epoch).zip(epoch.roster().validators());
+    let others = Vec::from_iter(all.filter(|(_, it)| it.key != *key));
+    let has_address = |it: &Validator| it.address.is_some();
+    let is_public = owner(key, epoch).and_then(|it| epoch.validator(it)).is_none_or(has_address);
+    let class = move |it: &Validator| (is_public || has_address(it), it.stake > 0, has_address(it));
+    let best = others.iter().map(|(_, it)| class(it)).max();
+    others.into_iter().filter(move |(_, it)| Some(class(it)) == best)
 }
 
 /// The stake, divided by a number between 0 and 1 that the two keys determine.

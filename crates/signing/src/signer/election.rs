@@ -93,6 +93,7 @@ impl Signer {
         }
         self.grants.forfeit();
         self.twins.winner = Some(winner);
+        self.claims.on_release(None);
         self.witness.on_replaceable(now);
         let State::Standby { until } = &mut self.state else {
             self.state = State::Standby { until: end };
@@ -142,8 +143,29 @@ impl Signer {
         self.twins.has_yielded(now)
     }
 
+    /// A voter passes on the key's last release.
+    pub(super) fn on_released(&mut self, now: Time, members: &Membership, release: &Release) {
+        let (chain, key) = (self.config.chain, members.key());
+        let Some(last) = release.past.released.0.first() else { return };
+        let is_own = self.claimant.lineage.claimed().0.iter().any(|it| it.0 == *last);
+        // A disk of format 5 does not say to which spare it has left the key. Its release does.
+        if let Role::Spare { successor: successor @ None, .. } = &mut self.claimant.role
+            && is_own
+        {
+            *successor = release.successor_in_format_5(&chain, &key);
+        }
+        if !self.claimant.knows(last) && release.is_signed_by(&chain, &key) {
+            self.claimant.on_release(&release.past);
+            let cx = cx!(self, now, members);
+            self.grants.update_voters(cx);
+            let successor =
+                release.successor.or_else(|| release.successor_in_format_5(&chain, &key));
+            self.on_handover(now, members, successor);
+        }
+    }
+
     /// The key has signed that it goes to the spare with this ticket.
-    pub(super) fn on_handover(&mut self, now: Time, members: &Membership, to: Option<Ticket>) {
+    fn on_handover(&mut self, now: Time, members: &Membership, to: Option<Ticket>) {
         if to.is_some() && to == self.claimant.ticket() {
             self.claimant.take_over(Role::Successor);
             self.inquire(now, members);

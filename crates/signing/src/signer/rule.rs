@@ -11,6 +11,7 @@ use super::{Signer, State};
 use crate::grants::grantor::Authority;
 use crate::grants::taken;
 use crate::grants::voters::Rivalry;
+use crate::hearing::DIALLING_TIME;
 use crate::inquiry::Inquiry;
 use crate::slots::{coming_turns, could_sign, is_guessed};
 use crate::twins::LONGEST_PAUSE;
@@ -52,11 +53,17 @@ impl Signer {
         if let Some(other) = signed.filter(|&signed| root.is_some_and(|root| root != signed)) {
             return Err(PublishError::AlreadySigned(slot, other));
         }
+        let has_won = || self.claims.has_won(slot, &self.claimant.past, members);
         let is_confirmed = || match self.arbiter() {
-            Arbiter::Peers => signed.is_some() || self.grants.is_confirmed(slot, members),
-            Arbiter::Guard(_) | Arbiter::Chain => true,
+            _ if signed.is_some() => true,
+            Arbiter::Peers => has_won() && self.grants.is_confirmed(slot, members),
+            Arbiter::Guard(_) => has_won(),
+            Arbiter::Chain => true,
         };
         self.check_role(now)?;
+        if signed.is_none() && self.claims.has_lost(slot, &self.claimant.past, members) {
+            return Err(PublishError::Hindered(Hindrance::TurnIsTaken));
+        }
         let may_sign = self.will_sign(now, members, slot) && is_confirmed();
         may_sign.then_some(()).ok_or(PublishError::CatchingUp)
     }
@@ -95,9 +102,16 @@ impl Signer {
         is_allowed
             && self.claimant.intent() != Intent::None
             && self.claimant.shared.lease != GuardLease::Elsewhere
-            && (is_signed || !self.claimant.has_called_unused(slot))
+            && (is_signed || !self.is_barred(members, slot))
+            && (is_signed || !self.claims.is_overdue(now, slot, members))
             && !(is_behind || is_clock_ahead || is_outvoted || members.is_in_unknown_set(slot))
             && members.has_set(slot)
+    }
+
+    /// True if this key has called `slot` unused, or its voters have given that to another process.
+    fn is_barred(&self, members: &Membership, slot: Slot) -> bool {
+        self.claimant.has_called_unused(slot)
+            || self.claims.has_lost(slot, &self.claimant.past, members)
     }
 
     /// True if the grants and the evidence leave `slot` to this process.
@@ -132,7 +146,7 @@ impl Signer {
             }
             Arbiter::Chain => false,
         };
-        self.claimant.has_called_unused(slot)
+        self.is_barred(members, slot)
             || self.signed(slot).is_some()
             || matches!(&self.state, State::Inquiring(it) if is_lost(it))
     }
@@ -199,7 +213,8 @@ impl Signer {
                 Arbiter::Peers => self.hindrance_by_peers(now, members),
                 Arbiter::Guard(_) => (!self.has_asked(now)).then_some(Hindrance::Asking),
                 Arbiter::Chain => None,
-            })?;
+            });
+            let cause = cause.or_else(|| self.hindrance_by_claims(now, members))?;
             let is_clear = cause == Hindrance::GuardUnreachable || self.hears_quorum(now, members);
             Some(if is_clear { cause } else { Hindrance::NoQuorum })
         })
@@ -225,6 +240,16 @@ impl Signer {
                 && coming_turns(members).any(is_lost);
             waits.then_some(Hindrance::TurnIsTaken)
         }
+    }
+
+    /// A process needs the votes for its next turn. By the clock it also waits until the turns that it has lost have passed.
+    fn hindrance_by_claims(&self, now: Time, members: &Membership) -> Option<Hindrance> {
+        let slot = coming_turns(members).find(|&it| self.signed(it).is_none())?;
+        if self.claims.awaits_voters(now, slot, members) {
+            return Some(Hindrance::Asking);
+        }
+        let is_lost = self.claims.has_lost(slot, &self.claimant.past, members);
+        (is_lost && members.follows_clock()).then_some(Hindrance::TurnIsTaken)
     }
 
     fn hears_quorum(&self, now: Time, members: &Membership) -> bool {
@@ -269,9 +294,14 @@ impl Signer {
         }
     }
 
-    /// True if this process must dial more witnesses than it could afford to under the proposer's cap.
-    pub fn needs_many_dials(&self, now: Time) -> bool {
-        self.inquiry(now).is_some_and(|inquiry| inquiry.needs_many_dials(now))
+    /// True if this process must dial more witnesses or voters than it could afford to under the proposer's cap.
+    pub fn needs_many_dials(&self, now: Time, members: &Membership) -> bool {
+        let Some(inquiry) = self.inquiry(now) else { return false };
+        // With a shared guard a process waits for one witness only, and its voters are all that it has to dial.
+        let is_taking_over =
+            self.config.guard_mode.id().is_some() && now - inquiry.began_at() < DIALLING_TIME;
+        inquiry.needs_many_dials(now)
+            || (is_taking_over && self.claims.needs_many_dials(&self.linked, members))
     }
 
     /// Whether this process signs for its key, or leaves that to another. Peers cannot count on reaching a spare.

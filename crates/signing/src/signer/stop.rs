@@ -5,7 +5,7 @@ use swell_types::seam::Report;
 use swell_types::wire::Control;
 use swell_types::wire::grants::{GrantFile, Intent, Past, Release, Role};
 use swell_types::wire::signing::{Presence, Signing};
-use swell_types::{GuardMode, Membership, PeerId, Time};
+use swell_types::{GuardMode, Membership, PeerId, Slot, Time};
 
 use super::{Signer, State, cx};
 use crate::grants::lineage::Disk;
@@ -80,6 +80,8 @@ impl Signer {
             cx.send(peer, Signing::Release { release: release.clone() });
         }
         self.grants.on_release(now, kept);
+        let has_won = |&it: &Slot| self.claims.has_won(it, &self.claimant.past, members);
+        self.claims.on_release(kept.filter(has_won));
         self.claimant.succeed(self.rng.random());
         self.claimant.lineage.disk = Disk::Proven;
         if is_sampled {

@@ -222,12 +222,13 @@ fn known_issue_a_voter_that_lies_gives_a_slot_to_both_twins() {
 }
 
 #[test]
-#[should_panic(expected = "it would sign again")]
-fn known_issue_a_witness_that_crashes_before_its_write_loses_the_header() {
-    let mut net = started(4);
+fn a_witness_that_crashes_before_its_write_frees_no_slot() {
+    let mut net = grants::running();
     net.show(10, [1]);
     net.deliver(1);
     let disk = net.nodes[1].disk.clone();
+    net.wipe(0);
+    net.begin(10);
     net.wipe(1);
     let Node { signer, members, .. } = &mut net.nodes[1];
     signer.on_read(members, &disk, false);

@@ -135,7 +135,8 @@ fn with_told_slots_an_old_or_empty_disk_refuses_a_slot_while_a_witness_is_away()
         assert_eq!([10, 11, 12].map(|slot| net.signs(slot)), [false, false, true]);
         net.reachable = |_| true;
         net.run(13.0);
-        assert_eq!([net.signs(10), net.signs(11)], [!has_signed, true]);
+        let signs = [10, 11, 12].map(|slot| net.signs(slot));
+        assert_eq!(signs, [false, false, true], "no witness sees what is signed in a cut");
     }
 }
 

@@ -26,9 +26,21 @@ fn signs_beside_an_unread_disk(size: usize, slot: Slot) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "it would sign again")]
-fn known_issue_n_sets9_one_unread_disk_of_four_keeps_a_wiped_node_from_a_later_slot() {
-    assert!(!signs_beside_an_unread_disk(4, 5000), "it would sign again");
+fn a_wiped_node_refuses_a_far_slot_that_it_could_sign_and_that_no_witness_shows() {
+    let mut net = Net::new(4);
+    net.link(0, 1..4);
+    net.tell(0, 5000);
+    net.run(6.0);
+    assert!(net.signs(5000));
+    net.wipe(0);
+    net.nodes[1].signer.on_custody_unread(true);
+    net.link(0, 1..4);
+    net.run(6.0);
+    net.begin(20);
+    assert!(net.signs(20), "the present is free");
+    net.begin(5000);
+    net.run(30.0);
+    assert!(!net.signs(5000), "it would sign again");
 }
 
 #[test]
@@ -98,18 +110,20 @@ fn known_issue_twins_do_not_both_sign_if_one_has_two_thirds_from_peers_behind_na
         let mut net = Net::with(6, 3, true);
         net.link(0, peers);
         net.run(30.0);
+        net.begin(20);
         net.signs(20)
     });
     assert!(sides != [true; 2], "both would sign");
 }
 
 #[test]
-#[should_panic(expected = "both would sign")]
-fn known_issue_in_a_large_set_twins_do_not_both_sign_if_each_takes_half_for_a_quorum() {
+fn in_a_large_set_twins_do_not_both_sign_if_each_takes_half_for_a_quorum() {
     let sides: [Reachable; 2] = [|it| it % 2 == 0, |it| it % 2 == 1];
     let signs = sides.map(|reachable| {
         let mut net = Net { reachable, ..Net::new(300) };
         net.run(30.0);
+        net.begin(20);
+        net.run(5.0);
         net.signs(20)
     });
     assert!(signs != [true; 2], "both would sign");
@@ -122,6 +136,7 @@ fn known_issue_among_three_twins_that_begin_with_one_peer_each_do_not_both_sign(
         let mut net = Net::new(3);
         net.link(0, [peer]);
         net.run(30.0);
+        net.begin(20);
         net.signs(20)
     });
     assert!(sides != [true; 2], "both would sign");

@@ -1,5 +1,6 @@
 //! Signers that exchange their messages in memory, in virtual time. Node 0 is the one under test.
 
+mod claims;
 mod evidence;
 mod gaps;
 mod grants;
@@ -329,8 +330,9 @@ impl Node {
 
     fn may_sign(&self, now: Time, slot: Slot) -> Result<(), PublishError> {
         let root = Commitment::new(9, [2; 32]).unwrap().root();
-        // Voters confirm a told slot only when it is near, and no node would sign it sooner.
-        let is_far = slot > self.members.slot() && !self.members.is_time_for(slot);
+        // Only a near turn is claimed and confirmed. For any other slot, the grants and the evidence must be enough.
+        let is_far = (slot > self.members.slot() && !self.members.is_time_for(slot))
+            || !self.members.is_my_slot(slot);
         match self.signer.may_sign(now, &self.members, slot, Some(root)) {
             Err(PublishError::CatchingUp)
                 if is_far && self.signer.will_sign(now, &self.members, slot) =>

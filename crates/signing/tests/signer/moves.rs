@@ -153,7 +153,7 @@ fn a_new_disk_refuses_a_slot_of_which_voters_have_seen_slices() {
         net.begin(10);
         net.link(0, 1..4);
         net.run(12.0);
-        assert_eq!([net.signs(10), net.signs(11)], [witnesses.is_empty(), true], "{witnesses:?}");
+        assert_eq!([10, 11, 12].map(|it| net.signs(it)), [false, false, true], "{witnesses:?}");
     }
 }
 

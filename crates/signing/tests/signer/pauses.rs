@@ -72,8 +72,8 @@ fn a_told_turn_that_was_known_a_slot_ahead_waits_for_no_answer() {
 }
 
 #[test]
-fn a_told_slot_needs_only_so_many_voters_that_the_rest_cannot_move_the_key() {
-    for (size, enough) in [(3, 1), (4, 2), (7, 3), (10, 4), (40, 14)] {
+fn a_told_slot_needs_most_voters() {
+    for (size, enough) in [(3, 1), (4, 2), (7, 4), (10, 5), (40, 20)] {
         for count in [enough - 1, enough] {
             let mut net = Net::with(size, size, false);
             net.begin(10);
@@ -103,7 +103,7 @@ fn a_voter_withholds_the_slots_that_it_has_confirmed_even_if_its_own_chain_is_be
 }
 
 #[test]
-fn by_the_clock_a_slot_that_comes_on_time_costs_no_lease_and_no_question() {
+fn by_the_clock_a_slot_that_comes_on_time_costs_no_lease() {
     let mut net = Net::new(4);
     net.link(0, 1..4);
     net.run(1.0);
@@ -111,7 +111,9 @@ fn by_the_clock_a_slot_that_comes_on_time_costs_no_lease_and_no_question() {
     for slot in 11..14 {
         net.begin(slot);
         net.run(6.0);
-        assert!(net.signs(slot));
+        let Node { signer, members, .. } = &net.nodes[0];
+        assert!(signer.will_sign(net.now, members, slot + 1));
+        assert_eq!(net.signs(slot), slot == 11, "only that slot was claimed before the cut");
     }
 }
 
@@ -145,9 +147,11 @@ fn in_a_large_set_a_process_replaces_its_anchors_as_its_links_change() {
     let mut net = Net { reachable: |_| false, ..moves::large() };
     unlink(&mut net, 5..300);
     for first in 1..20 {
-        unlink(&mut net, [first]);
+        unlink(&mut net, (first..=first).chain(30..300));
         net.link(0, [first + 4]);
         net.run(3.0);
+        // These links carry the votes, and are too young to be anchors.
+        net.link(0, 30..300);
         net.begin(net.slot + 2);
         assert!(net.signs(net.slot), "{first}");
     }

@@ -64,7 +64,8 @@ fn successor(
 
 #[test]
 fn a_restart_at_the_same_address_waits_for_nothing() {
-    assert_eq!([true, false].map(|is_heir| successor(is_heir, false, |_, _| {})), [(0, true); 2]);
+    assert_eq!(successor(true, false, |_, _| {}), (0, true));
+    assert_eq!(successor(false, false, |_, _| {}), (0, false), "an empty disk");
     assert_eq!(successor(true, false, |it, _| it.socket = [7; 4]), (0, true), "a new container");
 }
 

@@ -34,7 +34,7 @@ fn guarded(index: usize, size: usize, follows_clock: bool) -> (Net, Option<Enrol
 }
 
 #[test]
-fn a_new_host_signs_the_current_slot_as_soon_as_it_has_the_lease_beside_30_percent_offline() {
+fn a_new_host_signs_every_unclaimed_slot_as_soon_as_it_has_the_lease_beside_30_percent_offline() {
     for (size, up, follows_clock) in [(4, 3, false), (4, 3, true), (10, 7, false), (10, 7, true)] {
         let (mut net, enrolment) = guarded(0, size, follows_clock);
         net.show(9, [1]);
@@ -47,7 +47,10 @@ fn a_new_host_signs_the_current_slot_as_soon_as_it_has_the_lease_beside_30_perce
         assert!(net.nodes[0].signer.wants_lease(net.now, &net.nodes[0].members) && !net.signs(10));
         assert_eq!(net.nodes[0].hindrance(net.now), Some(Hindrance::LeaseElsewhere));
         net.nodes[0].lease(net.now, enrolment, Some(2));
-        assert_eq!([net.signs(9), net.signs(10)], [false, true], "{size} {follows_clock}");
+        net.deliver(0);
+        assert_eq!([9, 10, 11].map(|it| net.signs(it)), [false; 3], "the guard may be a backup");
+        net.begin(12);
+        assert!(net.signs(12), "{size} {follows_clock}");
         assert!(net.nodes[0].is_ready(net.now));
     }
 }
@@ -64,6 +67,7 @@ fn the_first_start_with_a_guard_waits_out_an_unguarded_process_and_stores_what_t
     assert!(!net.signs(12) && net.nodes[0].enrolment.is_none());
     net.run(2.0);
     net.begin(12);
+    net.stop(0);
     let enrolment = net.nodes[0].enrolment;
     net.move_key();
     net.nodes[0].lease(net.now, enrolment, Some(2));
@@ -153,8 +157,9 @@ fn the_lease_decides_who_has_the_links_and_a_later_revision_wins() {
         net.wipe(0);
         net.nodes[0] = next;
         net.link(0, 1..4);
+        net.begin(net.slot + 2);
         net.run(0.25);
-        assert!(net.signs(10));
+        assert!(net.signs(net.slot));
     }
 }
 
@@ -172,7 +177,7 @@ fn with_the_guard_out_of_reach_whoever_has_the_links_keeps_them() {
 }
 
 #[test]
-fn a_new_host_has_the_lease_and_signs_while_it_dials_a_quorum_but_not_for_long_without_one() {
+fn a_new_host_has_the_lease_while_it_dials_a_quorum_but_not_for_long_without_one() {
     let (mut net, enrolment) = guarded(0, 10, true);
     net.move_key();
     net.link(0, 1..2);
@@ -180,9 +185,12 @@ fn a_new_host_has_the_lease_and_signs_while_it_dials_a_quorum_but_not_for_long_w
     assert!(net.nodes[0].signer.wants_lease(net.now, &net.nodes[0].members));
     net.nodes[0].lease(net.now, enrolment, Some(2));
     net.begin(20);
-    assert!(net.signs(20));
+    assert!(!net.signs(20), "one vote is too few");
     net.run(20.0);
     assert!(!net.nodes[0].signer.wants_lease(net.now, &net.nodes[0].members));
+    net.link(0, 2..6);
+    net.run(0.25);
+    assert!(net.signs(20));
 }
 
 #[test]

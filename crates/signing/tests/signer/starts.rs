@@ -58,12 +58,12 @@ fn a_start_that_lacks_many_witnesses_after_its_first_seconds_says_that_it_must_d
     for (size, must_dial) in [(4, false), (40, true)] {
         let mut net = Net::new(size);
         net.run(3.0);
-        assert!(!net.nodes[0].signer.needs_many_dials(net.now));
+        assert!(!net.nodes[0].signer.needs_many_dials(net.now, &net.nodes[0].members));
         net.run(2.0);
-        assert_eq!(net.nodes[0].signer.needs_many_dials(net.now), must_dial);
+        assert_eq!(net.nodes[0].signer.needs_many_dials(net.now, &net.nodes[0].members), must_dial);
         net.link(0, 1..size);
         net.run(1.0);
-        assert!(!net.nodes[0].signer.needs_many_dials(net.now));
+        assert!(!net.nodes[0].signer.needs_many_dials(net.now, &net.nodes[0].members));
     }
 }
 

@@ -111,6 +111,7 @@ fn after_a_pause_a_process_learns_what_its_twin_has_signed_before_it_signs() {
 #[test]
 fn of_two_active_processes_that_meet_one_stops_signing() {
     let ((mut one, _), (mut other, _)) = (with_spare(), with_spare());
+    other.stop(0);
     other.wipe(0);
     other.link(0, 1..4);
     [&mut one, &mut other].into_iter().for_each(|net| net.run(0.25));

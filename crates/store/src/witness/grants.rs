@@ -2,19 +2,23 @@
 //!
 //! Two files have the same frame. They are overwritten in place, so a full disk does not matter, and one is synced
 //! before the other is touched. No grant is given until both have it, so either file is enough.
+//! The marks of claimed slots are a second frame, on the next page, which an earlier release does not read.
 
 use std::io;
 use std::sync::Mutex;
 
 use swell_protocol::Input;
 use swell_protocol::signing::GrantNews;
+use swell_protocol::wire::Field;
+use swell_protocol::wire::claims::MarkTable;
 use swell_protocol::wire::grants::{Format5GrantFile, GrantFile};
 
-use crate::disk::Disk;
+use crate::disk::{Disk, PAGE_BYTES};
 use crate::frame::{Note, Seal};
 use crate::mutex::locked;
 
 const NAMES: [&str; 2] = ["grants.0", "grants.1"];
+const MARKS_LABEL: &str = "marks";
 
 #[derive(Default)]
 pub(crate) struct Grants {
@@ -43,11 +47,27 @@ fn note(name: &'static str) -> Note {
 
 /// Reads one file, which format 5 may have written under its own label.
 fn read(name: &'static str, disk: &dyn Disk, seal: &Seal) -> io::Result<Option<Box<GrantFile>>> {
-    if let Some(file) = note(name).read(disk, seal)? {
+    if let Some(mut file) = note(name).read::<Box<GrantFile>>(disk, seal)? {
+        let marks = seal.read(&*disk.open(name)?, MARKS_LABEL, marks_offset(&file))?;
+        file.marks.0 = marks.and_then(|it| MarkTable::decoded(&it).ok()).unwrap_or_default();
         return Ok(Some(file));
     }
     let old = Note { label: name, ..note(name) }.read::<Format5GrantFile>(disk, seal)?;
     Ok(old.map(|it| Box::new(it.into())))
+}
+
+fn marks_offset(file: &GrantFile) -> u64 {
+    Seal::framed_bytes(file.encoded().len()).next_multiple_of(PAGE_BYTES) as u64
+}
+
+/// Writes and syncs one file.
+fn write(name: &'static str, disk: &dyn Disk, seal: &Seal, file: &GrantFile) -> io::Result<()> {
+    note(name).write(disk, seal, file)?;
+    let (opened, at) = (disk.open(name)?, marks_offset(file));
+    let mut pages = seal.frame(MARKS_LABEL, at, &file.marks.0.encoded());
+    pages.resize(pages.len().next_multiple_of(PAGE_BYTES), 0);
+    opened.write_at(at, &pages)?;
+    opened.sync()
 }
 
 impl Grants {
@@ -59,6 +79,15 @@ impl Grants {
         let mut state = locked(&self.state);
         state.is_due = state.given.is_some();
         let found = match (one, other) {
+            // Either file's marks may be torn, while its grants are whole.
+            (Ok(Some(mut file)), Ok(Some(other))) => {
+                let (marks, others) = (&mut file.marks.0.0, other.marks.0.0);
+                if *marks != others {
+                    *first = usize::from(!marks.is_empty());
+                    marks.extend(others);
+                }
+                Some(file)
+            }
             (Ok(Some(file)), _) | (_, Ok(Some(file))) => Some(file),
             (Err(error), _) | (_, Err(error)) if !state.is_due => {
                 state.trouble = Some(format!("grants: {error}"));
@@ -106,8 +135,7 @@ impl Grants {
         state.is_due = false;
         drop(state);
         let outcome = (0..NAMES.len()).try_for_each(|_| {
-            note(NAMES[*first]).write(disk, seal, &file)?;
-            disk.open(NAMES[*first])?.sync()?;
+            write(NAMES[*first], disk, seal, &file)?;
             *first ^= 1;
             Ok(())
         });

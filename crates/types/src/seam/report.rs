@@ -66,7 +66,7 @@ pub struct Links {
     pub arriving: Vec<Root>,
     /// When the last packet came on each link to a validator, in the order of peers.
     pub heard: Vec<(PeerId, Time)>,
-    /// The links that have any features, in the order of peers.
+    /// The features of each link whose peer has said which it has, in the order of peers.
     pub features: Vec<(PeerId, crate::wire::Features)>,
 }
 
@@ -75,6 +75,12 @@ impl Links {
     pub fn has_feature(&self, peer: PeerId, feature: crate::wire::Feature) -> bool {
         let found = self.features.binary_search_by_key(&peer, |it| it.0);
         found.is_ok_and(|at| self.features[at].1.has(feature))
+    }
+
+    /// True if the link to this peer is known to go without the feature.
+    pub fn lacks_feature(&self, peer: PeerId, feature: crate::wire::Feature) -> bool {
+        let found = self.features.binary_search_by_key(&peer, |it| it.0);
+        found.is_ok_and(|at| !self.features[at].1.has(feature))
     }
 
     /// When the last packet came from a linked validator.

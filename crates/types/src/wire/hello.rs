@@ -20,12 +20,16 @@ pub struct Feature {
 }
 
 impl Feature {
+    /// Voters sync a key's [claims](super::claims) to its slots.
+    pub const CLAIMS: Self = Self { bit: 0, name: "claims" };
+
     /// Stands for a later release's feature in the test of rolling upgrades.
     #[cfg(feature = "rehearsal")]
     pub const REHEARSAL: Self = Self { bit: 63, name: "rehearsal" };
 
     /// The features that this build has.
     pub const OFFERED: &[Self] = &[
+        Self::CLAIMS,
         #[cfg(feature = "rehearsal")]
         Self::REHEARSAL,
     ];

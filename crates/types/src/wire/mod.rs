@@ -10,6 +10,7 @@
 pub mod addresses;
 pub mod bulletins;
 mod certify;
+pub mod claims;
 mod control;
 mod deputy;
 mod derive;

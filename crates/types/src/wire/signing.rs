@@ -4,6 +4,7 @@
 use bytes::Bytes;
 use swell_codec::Commitment;
 
+use super::claims::{MAX_INHERITED, MAX_MARKS, Mark};
 use super::grants::{Claim, ProcessId, Release, Taken, Terms, Ticket};
 use super::primitives::Into;
 use super::{Control, Field, List, Malformed, wire_enum, wire_struct};
@@ -49,6 +50,10 @@ wire_enum! {
         14 => Confirm { slot: Slot },
         /// It has. No later holder is offered what can be signed in this slot. `millis` is the voter's monotonic clock.
         15 => Confirmed { slot: Slot, millis: u64 },
+        /// Claims a run of slots. The sender refuses all that the processes in `heir_of` have signed, and takes over their marks.
+        16 => ClaimSlots { mark: Mark, heir_of: List<ProcessId, MAX_INHERITED> },
+        /// That mark is synced. These marks of other processes were on its slots before it.
+        17 => Vote { mark: Mark, rivals: List<Mark, MAX_MARKS> },
     }
 }
 
@@ -71,6 +76,7 @@ impl Signing {
             Self::Claim { .. } | Self::Terms { .. } | Self::Release { .. } => 1,
             Self::Recall | Self::Kept | Self::Withdraw => 1,
             Self::Confirm { .. } | Self::Confirmed { .. } => 1,
+            Self::ClaimSlots { .. } | Self::Vote { .. } => 1,
             Self::AskFor { .. } | Self::Released { .. } => 2,
             Self::Relay { .. } => 4,
         }

@@ -215,6 +215,12 @@ fn signings(header: Header) -> Vec<(&'static str, Control)> {
         continuity: swell_types::wire::signing::Continuity::Linked,
         spans,
     };
+    let mark = swell_types::wire::claims::Mark {
+        process: [5; 8],
+        second_guard: Some([6; 4]),
+        first: 299,
+        early_in: 300,
+    };
     named(vec![
         ("Signing::Ask", Signing::Ask { nonce }),
         ("Signing::Answer", Signing::Answer { testimony: testimony.clone() }),
@@ -233,6 +239,8 @@ fn signings(header: Header) -> Vec<(&'static str, Control)> {
         ("Signing::Withdraw", Signing::Withdraw),
         ("Signing::Confirm", Signing::Confirm { slot: 300 }),
         ("Signing::Confirmed", Signing::Confirmed { slot: 300, millis: 9000 }),
+        ("Signing::ClaimSlots", Signing::ClaimSlots { mark, heir_of: List(vec![[7; 8]]) }),
+        ("Signing::Vote", Signing::Vote { mark, rivals: List(vec![mark]) }),
         ("Signing::GapAnswer", Signing::GapAnswer { testimony: testimony.clone(), missed: 300 }),
         (
             "Signing::SignedGapAnswer",

@@ -1,6 +1,7 @@
 //! What a disk stores about grants.
 
 use super::{Holder, MAX_ANCESTORS, Offer, Past, Place, ProcessId, Release, Ticket};
+use crate::wire::claims::{Apart, MarkTable};
 use crate::wire::repair::Slots;
 use crate::wire::{List, wire_enum, wire_struct};
 use crate::{Config, GuardId, PublicKey, Slot};
@@ -113,6 +114,8 @@ wire_struct! {
         pub grants: List<(PublicKey, Grant), MAX_GRANTS>,
         /// Other keys' last releases.
         pub releases: List<(PublicKey, Release), MAX_GRANTS>,
+        /// The slots that other keys' processes have claimed here.
+        pub marks: Apart<MarkTable>,
     }
 }
 

@@ -126,6 +126,15 @@ impl<T: Field> Field for Trailing<T> {
     }
 }
 
+impl Release {
+    /// The spare to which `key` has left itself, if it signed this release under format 5. That format named the spare's
+    /// process second, with its bits inverted. A spare's ticket after the migration is the name of its last process.
+    pub fn successor_in_format_5(&self, chain: &ChainId, key: &PublicKey) -> Option<Ticket> {
+        let name = self.past.released.0.get(1)?.map(|byte| !byte);
+        key.signed(&statement(RELEASE, chain, &self.past), &self.signature).then_some(name)
+    }
+}
+
 impl From<OldRival> for Rival {
     fn from(rival: OldRival) -> Self {
         match rival {
@@ -183,6 +192,7 @@ impl From<Format5GrantFile> for GrantFile {
             releases: List(releases.collect()),
             past: annex.as_ref().map(|it| it.past.clone()).unwrap_or_default(),
             unused: annex.and_then(|it| it.unused.0).unwrap_or_default(),
+            marks: Default::default(),
         }
     }
 }

@@ -1,0 +1,321 @@
+//! Gives each slot to one process: a process signs a slot only after most of its key's voters have synced its claim to it.
+//!
+//! A lease cannot bound what a host has signed while it was cut off, since its slots may be ahead of everybody's. So a
+//! process *claims* the slots that it could sign, before it signs any of them. The claim is a [`Mark`]: a run of slots, and
+//! the process's random name. A [voter](voter) syncs the mark, and then *votes*: it answers with the marks that other
+//! processes have on those slots. A vote counts for the slots that have no such *rival*.
+//!
+//! **The invariant.** Two processes never both win a slot. Each key has one list of [voters](Voters::of_claims) in each set,
+//! and two majorities of it share a voter. That voter has taken one of the two claims first, and names it to the other.
+//! This reads no clock, and holds for a shared guard that has lost its records too.
+//!
+//! A rival is no obstacle if the claimant refuses all that it has signed. That is so if it has run on this disk, whose guard
+//! has its signatures, or has stopped and said in its release what it signed. The voter gives such marks to the claimant.
+//! After its data directory has been emptied, the claimant also passes over the rivals that have used its second guard file.
+//!
+//! A slot can be signed one slot early, so the claim goes out a slot before a known turn, and no block waits for it.
+//! A linked voter whose release lacks [`Feature::CLAIMS`] counts as a vote, and its grant is then the only check.
+
+mod dials;
+pub(crate) mod voter;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use swell_types::quorum::SMALL_SET;
+use swell_types::seam::Links;
+use swell_types::wire::claims::Mark;
+use swell_types::wire::grants::{Past, Place};
+use swell_types::wire::signing::Signing;
+use swell_types::wire::{Feature, List};
+use swell_types::{Config, GuardMode, Membership, PeerId, Slot, Time};
+
+use self::dials::Dials;
+use crate::Cx;
+use crate::grants::taken;
+use crate::grants::voters::{FEW_VOTERS, Voters};
+use crate::slots::{could_sign, signable};
+
+/// A process keeps the votes of so many claims. A further one replaces the oldest.
+const MAX_CLAIMS: usize = 8;
+/// By the clock, slots are claimed this long before they can be signed. An early block then does not wait for votes, and a
+/// short cut costs no turn.
+const NOTICE: Duration = Duration::from_secs(2);
+/// With many voters, claims to slots that may not be turns are this far apart, for each voter.
+const GUESS_GAP: Duration = Duration::from_millis(15);
+/// A proposer's cap leaves room for about so many handshakes in a second.
+const FEW_DIALS: usize = 3;
+/// Voters that are up have voted within this long, even if their disks hang.
+const VOTING_TIME: Duration = Duration::from_millis(1500);
+
+/// True if `slot` is in the mark's run.
+fn covers(mark: &Mark, slot: Slot, members: &Membership) -> bool {
+    mark.first <= slot && could_sign(mark.early_in, slot, members)
+}
+
+/// True if two runs have a slot in common.
+fn overlap(one: &Mark, other: &Mark, members: &Membership) -> bool {
+    let start = one.first.max(other.first);
+    let next_height = members.calendar().after(start, 1);
+    [start, next_height]
+        .into_iter()
+        .any(|it| covers(one, it, members) && covers(other, it, members))
+}
+
+/// This process's claims, and the votes for them.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Claims {
+    /// The voters of each active set that has this key, by its first slot.
+    voters: BTreeMap<Slot, Voters>,
+    /// Oldest first.
+    claims: Vec<Claim>,
+    /// A slot that was won under this process's last name, and that its release has withheld from all others.
+    kept: Option<Slot>,
+    /// Each link's unanswered claim. A link has one at a time, however fast the chain is.
+    asked: BTreeMap<PeerId, Mark>,
+    /// Of how many processes each link has been told that this one inherits their marks.
+    introduced: BTreeMap<PeerId, usize>,
+    /// The live links to validators whose release cannot vote.
+    exempt: BTreeSet<PeerId>,
+    /// The second guard file, if that is all that remains of this host's earlier processes.
+    inherited_guard: Option<Place>,
+    claimed_at: Option<Time>,
+    has_had_quorum: bool,
+    dials: Dials,
+}
+
+#[derive(Clone, Debug)]
+struct Claim {
+    mark: Mark,
+    made_at: Time,
+    /// The rivals that each voter has named.
+    votes: BTreeMap<PeerId, Vec<Mark>>,
+}
+
+impl Claims {
+    pub fn new(config: &Config) -> Self {
+        let inherited_guard = config.second_guard.filter(|_| !config.has_run);
+        Self { inherited_guard, ..Self::default() }
+    }
+
+    /// True if most voters have given `slot` to this process.
+    pub fn has_won(&self, slot: Slot, past: &Past, members: &Membership) -> bool {
+        self.kept == Some(slot)
+            || self.is_quorum(slot, members, |it| self.vote(it, slot, past, members) == Some(true))
+    }
+
+    /// True if so many voters have given `slot` to another process that the rest are no quorum.
+    pub fn has_lost(&self, slot: Slot, past: &Past, members: &Membership) -> bool {
+        self.kept != Some(slot)
+            && self.claim_of(slot, members).is_some()
+            && !self
+                .is_quorum(slot, members, |it| self.vote(it, slot, past, members) != Some(false))
+    }
+
+    /// True if a claim to `slot` lacks a quorum's answers, and that is not just the round trip of a running process.
+    pub fn awaits_voters(&self, now: Time, slot: Slot, members: &Membership) -> bool {
+        let is_first = !self.has_had_quorum && self.claim_of(slot, members).is_some();
+        (is_first && !self.is_answered(slot, members)) || self.is_overdue(now, slot, members)
+    }
+
+    /// True if `slot` has begun, and too few voters have answered its claim in the time that they need.
+    pub fn is_overdue(&self, now: Time, slot: Slot, members: &Membership) -> bool {
+        slot == members.slot()
+            && self.kept != Some(slot)
+            && self.claim_of(slot, members).is_some_and(|it| now - it.made_at > VOTING_TIME)
+            && !self.is_answered(slot, members)
+    }
+
+    /// True if the current slot's votes may need more new links than a proposer's cap allows in a moment.
+    pub fn needs_many_dials(&self, linked: &BTreeSet<PeerId>, members: &Membership) -> bool {
+        let Some(voters) = self.voters.get(&members.current_epoch().first_slot()) else {
+            return false;
+        };
+        let slot = members.slot();
+        voters.peers().count() > 2 * FEW_DIALS
+            && !self.is_quorum(slot, members, |it| linked.contains(&it))
+            && !self.is_answered(slot, members)
+    }
+
+    fn claim_of(&self, slot: Slot, members: &Membership) -> Option<&Claim> {
+        self.claims.iter().find(|it| covers(&it.mark, slot, members))
+    }
+
+    fn is_answered(&self, slot: Slot, members: &Membership) -> bool {
+        let past = Past::default();
+        self.is_quorum(slot, members, |it| self.vote(it, slot, &past, members).is_some())
+    }
+
+    /// Whether a voter has given `slot` to this process, if it has answered.
+    fn vote(&self, peer: PeerId, slot: Slot, past: &Past, members: &Membership) -> Option<bool> {
+        let is_known = |rival: &Mark| {
+            (rival.second_guard.is_some() && rival.second_guard == self.inherited_guard)
+                || (past.released.0.contains(&rival.process)
+                    && !taken::covers(past.taken, slot, false, members))
+        };
+        let is_free =
+            |rivals: &Vec<Mark>| rivals.iter().all(|it| !covers(it, slot, members) || is_known(it));
+        let claims = self.claims.iter().filter(|it| covers(&it.mark, slot, members));
+        let vote = claims.filter_map(|it| it.votes.get(&peer)).map(is_free).max();
+        vote.or(self.exempt.contains(&peer).then_some(true))
+    }
+
+    fn is_quorum(&self, slot: Slot, members: &Membership, test: impl Fn(PeerId) -> bool) -> bool {
+        let Some(epoch) = members.epoch_of(slot) else { return false };
+        match self.voters.get(&epoch.first_slot()).filter(|it| it.are_of(epoch)) {
+            Some(voters) => voters.is_majority(&test) || voters.has_two_thirds(&test),
+            None => members.count_others(epoch) == 0,
+        }
+    }
+
+    /// The slots that should be claimed by now, and are not. A slot counts as a turn until its proposers are named, so
+    /// that no block waits for the votes. Only a fast chain with many voters cannot afford that.
+    pub fn unclaimed_turns(&self, cx: &Cx) -> Vec<Slot> {
+        let (members, horizon) = (cx.members, horizon(cx));
+        let count = members.count_others(members.current_epoch()).min(SMALL_SET);
+        let may_guess = count <= FEW_VOTERS
+            || self.claimed_at.is_none_or(|at| cx.now - at >= GUESS_GAP * count as u32);
+        let is_turn = |slot| members.is_my_slot(slot) || (may_guess && members.is_untold(slot));
+        // Each claim costs every voter a sync. So where slots are short, the next is made only when half of the last is
+        // left, or by the clock only the notice.
+        let ahead = if horizon > members.slot() { 1 } else { (members.leeway() / 2).max(1) };
+        let last = *members.calendar().until(horizon, ahead).end();
+        let soon = (1..=ahead).map(|it| members.calendar().after(horizon, it));
+        let slots = signable(members).chain(soon).filter(|&it| it <= last);
+        slots.filter(|&it| self.claim_of(it, members).is_none() && is_turn(it)).collect()
+    }
+
+    /// Claims `slot`, and with it all that can be signed now. A round that the chain has yet to tell is claimed by itself.
+    pub fn claim(&mut self, cx: &mut Cx, slot: Slot) {
+        let (members, process) = (cx.members, cx.claimant.holder.process);
+        if self.claim_of(slot, members).is_some() {
+            return;
+        }
+        let second_guard = cx.config.second_guard;
+        let window =
+            Mark { process, second_guard, first: earliest(members), early_in: horizon(cx) };
+        let mark = match covers(&window, slot, members) {
+            true => window,
+            false => Mark { first: slot, early_in: slot, ..window },
+        };
+        if self.claims.len() == MAX_CLAIMS {
+            self.claims.remove(0);
+        }
+        self.claimed_at = Some(cx.now);
+        self.claims.push(Claim { mark, made_at: cx.now, votes: BTreeMap::new() });
+        self.review(cx);
+    }
+
+    /// Takes in a change of the slot or the sets, and sends the claims that are due.
+    pub fn review(&mut self, cx: &mut Cx) {
+        let members = cx.members;
+        let mut known = std::mem::take(&mut self.voters);
+        for epoch in members.epochs().iter().filter(|it| members.is_active(it.first_slot())) {
+            if epoch.find(&members.key()).is_some() {
+                let voters = known.remove(&epoch.first_slot()).filter(|it| it.are_of(epoch));
+                let voters = voters.unwrap_or_else(|| Voters::of_claims(&members.key(), epoch));
+                self.voters.insert(epoch.first_slot(), voters);
+            }
+        }
+        let (first, last) = (earliest(members), *members.live_slots().end());
+        self.claims.retain(|it| {
+            it.mark.first <= last
+                && (first <= it.mark.early_in || could_sign(it.mark.early_in, first, members))
+        });
+        if !self.claims.is_empty() {
+            let linked = cx.linked;
+            linked.iter().for_each(|&peer| self.ask(cx, peer));
+        }
+    }
+
+    /// Sends a voter the newest claim for which its vote is lacking.
+    fn ask(&mut self, cx: &mut Cx, peer: PeerId) {
+        if self.asked.contains_key(&peer)
+            || self.exempt.contains(&peer)
+            || !self.voters.values().any(|it| it.may_count(peer))
+        {
+            return;
+        }
+        let first = earliest(cx.members);
+        let is_replaced = |at: usize, old: &Mark| {
+            let mut later = self.claims[at + 1..].iter().map(|it| it.mark);
+            later.any(|it| it.first <= old.first.max(first) && it.early_in >= old.early_in)
+        };
+        let mut claims = self.claims.iter().enumerate().rev();
+        let due =
+            claims.find(|(at, it)| !it.votes.contains_key(&peer) && !is_replaced(*at, &it.mark));
+        let Some(mark) = due.map(|(_, it)| it.mark) else { return };
+        let inherited = cx.claimant.inherited();
+        let is_news = self.introduced.insert(peer, inherited.len()) != Some(inherited.len());
+        let heir_of = List(if is_news { inherited } else { Vec::new() });
+        self.asked.insert(peer, mark);
+        cx.send(peer, Signing::ClaimSlots { mark, heir_of });
+    }
+
+    /// Takes a vote, if it was asked for.
+    pub fn on_vote(&mut self, cx: &mut Cx, peer: PeerId, mark: &Mark, rivals: &[Mark]) {
+        if self.asked.get(&peer) != Some(mark) {
+            return;
+        }
+        self.asked.remove(&peer);
+        if let Some(claim) = self.claims.iter_mut().find(|it| it.mark == *mark) {
+            claim.votes.insert(peer, rivals.to_vec());
+            let slot = mark.early_in;
+            self.has_had_quorum = self.has_had_quorum || self.is_answered(slot, cx.members);
+        }
+        self.ask(cx, peer);
+    }
+
+    /// A link has begun or ended. The votes that have come on it stay true.
+    pub fn on_link(&mut self, cx: &mut Cx, peer: PeerId) {
+        self.asked.remove(&peer);
+        self.introduced.remove(&peer);
+        self.exempt.remove(&peer);
+        if cx.linked.contains(&peer) {
+            self.ask(cx, peer);
+        }
+    }
+
+    /// Notes which peers cannot vote. A process that `may_claim` also links to the voters of a large set.
+    pub fn on_tick(&mut self, cx: &mut Cx, links: &Links, may_claim: bool) {
+        let members = cx.members;
+        let live = links.all.iter().filter(|it| it.is_live && cx.linked.contains(&it.peer));
+        let exempt = live.map(|it| it.peer).filter(|&it| links.lacks_feature(it, Feature::CLAIMS));
+        self.exempt = exempt.collect();
+        if !may_claim || !self.voters.values().any(Voters::are_of_large_set) {
+            return;
+        }
+        let is_lacking = |&slot: &Slot| {
+            members.is_my_slot(slot)
+                && self.claim_of(slot, members).is_some()
+                && !self.is_answered(slot, members)
+        };
+        let lacking = signable(members).find(is_lacking).and_then(|it| members.epoch_of(it));
+        self.dials.on_tick(cx, links, &self.voters, lacking.map(|it| it.first_slot()));
+    }
+
+    /// This process goes on under another name, and has given up its marks but for the slot that it has `kept`.
+    pub fn on_release(&mut self, kept: Option<Slot>) {
+        self.kept = kept;
+        self.claims.clear();
+        self.introduced.clear();
+    }
+}
+
+/// The first slot that can still be signed.
+fn earliest(members: &Membership) -> Slot {
+    members.calendar().before(members.slot(), members.leeway() - 1)
+}
+
+/// The slot for which a claim is made: the current one, or by the clock the one that is [`NOTICE`] ahead. With a shared guard
+/// nothing else keeps a successor waiting, so there a claim goes no further than it must.
+fn horizon(cx: &Cx) -> Slot {
+    let members = cx.members;
+    if !members.follows_clock() || cx.config.guard_mode != GuardMode::Peers {
+        return members.slot();
+    }
+    let duration = members.slot_duration();
+    let elapsed = members.time_into_slot(cx.now).unwrap_or_default().min(duration);
+    let heights = (elapsed + NOTICE).div_duration_f64(duration) as u64;
+    members.calendar().following(members.slot(), heights.min(members.leeway() - 1))[1]
+}
