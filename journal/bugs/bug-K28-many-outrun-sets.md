@@ -6,7 +6,7 @@
 
 **Cause.** Only 256 sets stayed in memory once their slots had expired, whether or not time still kept their blocks.
 
-**Fix.** Sets that time keeps get the room that those of a longer retention have, up to 2^20 seats in all and 20,000 sets. A node that is behind its peers keeps 256 as before, since a replay passes sets that nobody owes.
+**Fix.** Sets that time keeps get the room that those of a longer retention have, up to 2^20 seats in all and 20,000 sets. A node that is behind its peers keeps 256 as before, since a replay passes sets that nobody owes. So does a sole validator, which has nobody to admit or to ask.
 
 **Test.** The two cases of `test_many_outrun_sets.py`.
 

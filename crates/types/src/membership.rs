@@ -160,12 +160,13 @@ impl Membership {
     }
 
     /// The slot from which the epochs need more than the usual room, if blocks are owed from `outrun` on.
+    /// That room is for admitting other validators and asking them for receipts, so a node that has none gets none.
     pub fn first_beyond_room(&self, outrun: Slot) -> Option<Slot> {
         let expired = self.position(self.oldest_slot()).filter(|&it| it >= MAX_EXPIRED_SETS)?;
         let seats = self.current_epoch().roster().validators().len();
         let room = (MAX_OUTRUN_SEATS / seats).min(*Config::RETENTIONS.end() as usize);
         let first = expired.checked_sub(room).map_or(0, |at| self.epochs[at].first_slot());
-        Some(outrun.max(first))
+        self.epochs.iter().any(|epoch| self.count_others(epoch) > 0).then(|| outrun.max(first))
     }
 
     /// The last [`prune`](Self::prune) has kept the epochs that have a slot from this one on.
