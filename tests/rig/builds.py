@@ -18,7 +18,7 @@ EARLIER = {
     4: ("2e02cc78", "SWELL_FORMAT_4"),
     5: ("9ef0a9f2", "SWELL_FORMAT_5"),
 }
-# The last release, beside which the program must run during a rolling upgrade. It writes disk format 6.
+# The last release, from which a network must roll. It writes disk format 6.
 RELEASE = ("2fc3de4f", "SWELL_FORMAT_6")
 
 

@@ -304,7 +304,11 @@ impl RosterFile {
 
     /// Writes the roster.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
-        write_file(path, &end_marks::add(&to_toml(path, self)?))
+        let settings = Self { epochs: Vec::new(), ..self.clone() };
+        let alone = |epoch: &EpochFile| Self { epochs: vec![epoch.clone()], ..settings.clone() };
+        let rosters: Result<Vec<_>, _> =
+            self.epochs.iter().map(|it| to_toml(path, &alone(it))).collect();
+        write_file(path, &end_marks::join(&rosters?))
     }
 
     /// A few digits by which operators can tell whether they hold the same roster.

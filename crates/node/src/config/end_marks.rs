@@ -9,17 +9,25 @@ const ENTRY: &str = "[[epoch.validators]]\n";
 const OPENING: &str = "# This epoch is whole only if the line \"# end of epoch\" follows it.";
 const CLOSING: &str = "# end of epoch";
 
-/// Puts the comments into every epoch.
-pub fn add(roster: &str) -> String {
-    let mark = |(at, part): (usize, &str)| match at {
-        // The settings.
-        0 => part.to_owned(),
-        // The comment belongs to the list, so a script may keep what precedes that and write a list of its own.
-        // A cut before the comment leaves no validator, and is refused for that.
-        1 => part.replacen(ENTRY, &format!("{ENTRY}{OPENING}\n"), 1) + CLOSING + "\n",
-        _ => format!("{OPENING}\n{part}{CLOSING}\n"),
-    };
-    Vec::from_iter(roster.split(TABLE).enumerate().map(mark)).join(TABLE)
+/// Joins rosters of one epoch each into one that has the comments. An entry's text may look like a table, so only the first
+/// line of each kind is taken for one.
+pub fn join(rosters: &[String]) -> String {
+    let mut joined = String::new();
+    for (nth, roster) in rosters.iter().enumerate() {
+        let (settings, epoch) = roster.split_once(TABLE).expect("it has an epoch");
+        joined += &match nth {
+            // The comment belongs to the list, so a script may keep what precedes that and write a list of its own.
+            // A cut before the comment leaves no validator, and is refused for that.
+            0 => format!(
+                "{settings}{TABLE}{}",
+                epoch.replacen(ENTRY, &format!("{ENTRY}{OPENING}\n"), 1)
+            ),
+            _ => format!("{TABLE}{OPENING}\n{epoch}"),
+        };
+        joined += CLOSING;
+        joined += "\n";
+    }
+    joined
 }
 
 /// True if no validator follows the last closing comment, so that the last epoch is known to be whole.
