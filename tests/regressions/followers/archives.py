@@ -16,9 +16,9 @@ def lacked(node: Node, blocks: dict[int, str]) -> list[int]:
     return [slot for slot, root in blocks.items() if not node.custody(root)]
 
 
-def archived_block(net: Network, archive: Node) -> tuple[str, bytes]:
+def archived_block(net: Network, archive: Node, size: int = 50_000) -> tuple[str, bytes]:
     """Publishes a block, and waits until only the archive has it."""
-    data = block(50_000)
+    data = block(size)
     root = net[0].publish(net.next_turn(net[0]), data)
     until(lambda: archive.custody(root), 10, "the archive lacks the block")
     until(lambda: not any(node.custody(root) for node in net), 30, "validators keep the block")

@@ -43,6 +43,7 @@ impl Custodian {
             attendance.recovery.is_on || slot.is_none_or(|it| !attendance.has_run_for(it));
         let is_refilling = self.repairer.may_lack_blocks(&self.holdings);
         self.holdings.has_lost(now, root)
+            || self.holdings.has_lost_archived(root)
             || (is_earlier && is_refilling && self.repairer.may_have_lost(&self.holdings, root))
     }
 

@@ -126,6 +126,11 @@ impl Holdings {
         self.ledger.get(root).is_some_and(|entry| entry.has_lost()) && self.owes(now, root)
     }
 
+    /// True if an archive has lost chunks of a root. Its term lasts for as long as the entry, though peers have let the block go.
+    pub fn has_lost_archived(&self, root: Root) -> bool {
+        self.ledger.is_archive() && self.ledger.get(root).is_some_and(|entry| entry.has_lost())
+    }
+
     /// True if chunks of a root are lost, or readiness waits for some.
     pub fn lacks_owed_chunks(&self, root: Root) -> bool {
         self.ledger.get(root).is_some_and(|entry| entry.has_lost())

@@ -22,10 +22,10 @@ pub struct Saved {
     has_gained: bool,
 }
 
-/// A supplied block may be on no other disk, so it is saved with the parity to mend so many damaged bytes: two pages.
+/// A supplied or archived block may be on no other disk, so it is saved with the parity to mend so many damaged bytes: two pages.
 const MENDED_BYTES: usize = 8192;
 
-/// Adds that parity to the chunks of a supplied block, unless they or the disk have a lane's parity.
+/// Adds that parity to the chunks of such a block, unless they or the disk have a lane's parity.
 fn add_parity(chunks: &mut IndexSet, layout: Layout, entry: Option<&Entry>) {
     let parity = IndexSet::from(layout.k()..layout.n());
     let has_parity = |chunks: &IndexSet| chunks.first_common(&parity).is_some();
@@ -47,8 +47,9 @@ fn unsaved(cx: &Cx, entry: &Entry, source: &Source) -> IndexSet {
         Source::Pieces(_) if !entry.is_owed_whole() => {}
         _ => owed.insert_run(0..entry.k()),
     }
+    let is_archive = cx.config.keep_slots > cx.members.calendar().retained();
     if matches!(source, Source::Verdict(Verdict::Available(_)))
-        && entry.lease(ClaimKey::Pinned).is_some()
+        && (is_archive || entry.lease(ClaimKey::Pinned).is_some())
     {
         add_parity(&mut owed, entry.commitment.layout(), Some(entry));
     }
