@@ -41,6 +41,8 @@ pub(crate) struct Twins {
     pub released: Option<(ProcessId, Taken)>,
     /// The rank of the twin to which this process has last yielded.
     pub winner: Option<Rank>,
+    /// The last twin that has been heard to have the key's grants.
+    pub holder: Option<ProcessId>,
     /// See [`Moment::phase`].
     phase: u64,
     /// The last beacon that each peer has passed on.

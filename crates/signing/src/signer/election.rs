@@ -64,7 +64,8 @@ impl Signer {
         self.grants.update_voters(cx);
         if !twins::wins(&Presence { rank: self.rank(now, members), ..own }, twin) {
             self.stand_by(now, members, at + STANDBY, twin.rank);
-            if self.twins.is_echo_due(now, twin.sent.process) {
+            let has_new_ticket = self.void_handovers(twin);
+            if self.twins.is_echo_due(now, twin.sent.process) || has_new_ticket {
                 let Presence { echo, service, .. } = own;
                 self.send_beacon(peer, Presence { echo, service, ..self.presence(now, members) });
             }
@@ -82,6 +83,19 @@ impl Signer {
             }
         }
         self.witness.grantor.save(cx!(self, now, members));
+    }
+
+    /// Voters keep a handover that this spare has missed. It must not count once another process has had the key, so the
+    /// spare draws a ticket for each holder. Says whether it has done so now.
+    fn void_handovers(&mut self, winner: &Presence) -> bool {
+        let process = Some(winner.sent.process);
+        let is_new = winner.rank == Rank::Active
+            && std::mem::replace(&mut self.twins.holder, process) != process;
+        match &mut self.claimant.role {
+            Role::Spare { ticket, .. } if is_new => *ticket = self.rng.random(),
+            _ => return false,
+        }
+        true
     }
 
     fn stand_by(&mut self, now: Time, members: &Membership, end: Time, winner: Rank) {

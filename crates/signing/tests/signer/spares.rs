@@ -132,6 +132,19 @@ fn a_process_that_yields_signs_nothing_more_and_leaves_its_spare_the_unsigned_sl
 }
 
 #[test]
+fn a_missed_handover_does_not_promote_a_spare_that_has_met_a_later_holder() {
+    let (mut net, mut spare) = pair(4, 4, false);
+    net.stop(0);
+    net.wipe(0);
+    net.begin(10);
+    net.link(0, 1..4);
+    net.run(1.0);
+    meet(&mut spare, &mut net.nodes[0], net.now);
+    displace(&mut net, spare, 1..4);
+    assert!(!signs_among(&mut net, 4, 30.0));
+}
+
+#[test]
 fn an_old_handover_does_not_promote_a_disk_that_is_a_spare_again() {
     let (mut net, mut spare) = pair(4, 4, false);
     net.stop_beside(0, &mut spare);
