@@ -17,8 +17,10 @@ def race_a_new_host(first, seconds):
     time.sleep(25)
     require(signs_soon(first, 20), "validator 0 no longer signs")
     first.network.links.cut([first])
+    # A start can outlast the slots that the first host has claimed.
+    require(signs_soon(first, 3), "the first host signs nothing in the cut")
     second = first.network.add_spare(first).start()
-    require(len(race([first, second], seconds)) == 2, "a host has signed nothing")
+    require(second in race([first, second], seconds), "the second host has signed nothing")
 
 
 @pytest.mark.seconds(100)

@@ -11,7 +11,8 @@
 //!
 //! A rival is no obstacle if the claimant refuses all that it has signed. That is so if it has run on this disk, whose guard
 //! has its signatures, or has stopped and said in its release what it signed. The voter gives such marks to the claimant.
-//! After its data directory has been emptied, the claimant also passes over the rivals that have used its second guard file.
+//! It also gives a new or copied data directory the marks of those that have used its second guard file. A directory that has
+//! been active in its place may have been rolled back together with that file.
 //!
 //! A slot can be signed one slot early, so the claim goes out a slot before a known turn, and no block waits for it.
 //! A linked voter whose release lacks [`Feature::CLAIMS`] counts as a vote, and its grant is then the only check.
@@ -25,13 +26,14 @@ use std::time::Duration;
 use swell_types::quorum::SMALL_SET;
 use swell_types::seam::Links;
 use swell_types::wire::claims::Mark;
-use swell_types::wire::grants::{Past, Place};
+use swell_types::wire::grants::{MAX_RELEASED, Past, ProcessId, Taken};
 use swell_types::wire::signing::Signing;
 use swell_types::wire::{Feature, List};
-use swell_types::{Config, GuardMode, Membership, PeerId, Slot, Time};
+use swell_types::{GuardMode, Membership, PeerId, Slot, Time};
 
 use self::dials::Dials;
 use crate::Cx;
+use crate::grants::lineage::Disk;
 use crate::grants::taken;
 use crate::grants::voters::{FEW_VOTERS, Voters};
 use crate::slots::{could_sign, signable};
@@ -77,8 +79,8 @@ pub(crate) struct Claims {
     introduced: BTreeMap<PeerId, usize>,
     /// The live links to validators whose release cannot vote.
     exempt: BTreeSet<PeerId>,
-    /// The second guard file, if that is all that remains of this host's earlier processes.
-    inherited_guard: Option<Place>,
+    /// What the last processes that have given up the key may have signed, by their own word.
+    released: Vec<(ProcessId, Taken)>,
     claimed_at: Option<Time>,
     has_had_quorum: bool,
     dials: Dials,
@@ -93,11 +95,6 @@ struct Claim {
 }
 
 impl Claims {
-    pub fn new(config: &Config) -> Self {
-        let inherited_guard = config.second_guard.filter(|_| !config.has_run);
-        Self { inherited_guard, ..Self::default() }
-    }
-
     /// True if most voters have given `slot` to this process.
     pub fn has_won(&self, slot: Slot, past: &Past, members: &Membership) -> bool {
         self.kept == Some(slot)
@@ -149,9 +146,9 @@ impl Claims {
     /// Whether a voter has given `slot` to this process, if it has answered.
     fn vote(&self, peer: PeerId, slot: Slot, past: &Past, members: &Membership) -> Option<bool> {
         let is_known = |rival: &Mark| {
-            (rival.second_guard.is_some() && rival.second_guard == self.inherited_guard)
-                || (past.released.0.contains(&rival.process)
-                    && !taken::covers(past.taken, slot, false, members))
+            let of_past = past.released.0.iter().map(|&process| (process, past.taken));
+            (self.released.iter().copied().chain(of_past))
+                .any(|it| it.0 == rival.process && !taken::covers(it.1, slot, false, members))
         };
         let is_free =
             |rivals: &Vec<Mark>| rivals.iter().all(|it| !covers(it, slot, members) || is_known(it));
@@ -249,7 +246,8 @@ impl Claims {
         let is_news = self.introduced.insert(peer, inherited.len()) != Some(inherited.len());
         let heir_of = List(if is_news { inherited } else { Vec::new() });
         self.asked.insert(peer, mark);
-        cx.send(peer, Signing::ClaimSlots { mark, heir_of });
+        let trusts_guard = cx.claimant.lineage.disk != Disk::Proven;
+        cx.send(peer, Signing::ClaimSlots { mark, heir_of, trusts_guard });
     }
 
     /// Takes a vote, if it was asked for.
@@ -292,6 +290,13 @@ impl Claims {
         };
         let lacking = signable(members).find(is_lacking).and_then(|it| members.epoch_of(it));
         self.dials.on_tick(cx, links, &self.voters, lacking.map(|it| it.first_slot()));
+    }
+
+    /// Another process has given up the key, and has signed only what is `taken`.
+    pub fn on_rival_released(&mut self, process: ProcessId, taken: Taken) {
+        self.released.retain(|it| it.0 != process);
+        self.released.insert(0, (process, taken));
+        self.released.truncate(MAX_RELEASED);
     }
 
     /// This process goes on under another name, and has given up its marks but for the slot that it has `kept`.

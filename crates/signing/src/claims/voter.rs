@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use swell_types::wire::List;
 use swell_types::wire::claims::{MAX_MARKS, Mark, MarkTable};
-use swell_types::wire::grants::{MAX_GRANTS, ProcessId};
+use swell_types::wire::grants::{Claim, MAX_GRANTS, ProcessId};
 use swell_types::wire::signing::Signing;
 use swell_types::{Membership, PeerId, PublicKey, Slot};
 
@@ -33,14 +33,34 @@ struct Ballot {
     key: PublicKey,
     mark: Mark,
     heir_of: Vec<ProcessId>,
+    trusts_guard: bool,
     /// The marks that were there before this one. Absent until the claim is taken.
     rivals: Option<Vec<Mark>>,
 }
 
 impl Voter {
-    pub fn on_claim(&mut self, peer: PeerId, key: PublicKey, mark: Mark, heir_of: &[ProcessId]) {
-        let ballot = Ballot { key, mark, heir_of: heir_of.to_vec(), rivals: None };
+    pub fn on_claim(
+        &mut self,
+        peer: PeerId,
+        key: PublicKey,
+        mark: Mark,
+        heir_of: &[ProcessId],
+        trusts_guard: bool,
+    ) {
+        let ballot = Ballot { key, mark, heir_of: heir_of.to_vec(), trusts_guard, rivals: None };
         self.ballots.insert(peer, ballot);
+    }
+
+    /// Gives a process the marks of its disk's earlier ones, and says whether there were any. A disk remembers only a few
+    /// processes, so marks must pass even to one that ends before it claims a slot.
+    pub fn pass_to_heir(&mut self, key: &PublicKey, claim: &Claim) -> bool {
+        let mut has_passed = false;
+        for mark in self.marks.get_mut(key).into_iter().flatten() {
+            if claim.ancestors.0.iter().any(|it| it.0 == mark.process) {
+                (mark.process, has_passed) = (claim.holder.process, true);
+            }
+        }
+        has_passed
     }
 
     /// A link has begun or ended.
@@ -67,7 +87,11 @@ impl Voter {
             writes.1 += 1;
             let (marks, mark) = (self.marks.entry(ballot.key).or_default(), ballot.mark);
             let before = marks.clone();
-            let inherited = marks.iter_mut().filter(|it| ballot.heir_of.contains(&it.process));
+            let guard = mark.second_guard.filter(|_| ballot.trusts_guard);
+            let inherited = marks.iter_mut().filter(|it| {
+                ballot.heir_of.contains(&it.process)
+                    || (guard.is_some() && it.second_guard == guard)
+            });
             inherited.for_each(|it| *it = Mark { first: it.first, early_in: it.early_in, ..mark });
             let is_rival = |it: &&Mark| it.process != mark.process && overlap(it, &mark, members);
             ballot.rivals = Some(marks.iter().filter(is_rival).copied().collect());
@@ -117,12 +141,16 @@ fn add(marks: &mut Vec<Mark>, mut new: Mark, members: &Membership) {
         new = span(marks.remove(at), new);
     }
     marks.insert(marks.partition_point(|it| it.first <= new.first), new);
-    let distance = |&at: &usize| {
+    // The gap before false slots must stay open, even while those seem to be the present.
+    let cost = |&at: &usize| {
         let both = span(marks[at - 1], marks[at]);
-        both.first.saturating_sub(present).max(present.saturating_sub(both.early_in))
+        let gap = marks[at].first.saturating_sub(marks[at - 1].early_in);
+        let distance =
+            both.first.saturating_sub(present).max(present.saturating_sub(both.early_in));
+        (gap as f64 + 1.0) / (distance as f64 + 0.1)
     };
     if marks.len() > MAX_MARKS
-        && let Some(at) = (1..marks.len()).rev().max_by_key(distance)
+        && let Some(at) = (1..marks.len()).min_by(|one, other| cost(one).total_cmp(&cost(other)))
     {
         marks[at - 1] = span(marks[at - 1], marks.remove(at));
     }

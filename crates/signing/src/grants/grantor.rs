@@ -203,6 +203,10 @@ impl Grantor {
             is_heir: claim.ancestors.0.iter().any(|it| Some(it.0) == holder),
             waiting: Vec::new(),
         };
+        let is_first = !self.askers.contains_key(&peer);
+        if is_first && !claim.is_copy && self.voter.pass_to_heir(&key, claim) {
+            self.disk.unsaved_marks.insert(key);
+        }
         let asker = self.askers.entry(peer).or_insert_with(new);
         if asker.claim.holder == claim.holder {
             asker.claim = Claim { has_won: claim.has_won && asker.is_granted, ..claim.clone() };

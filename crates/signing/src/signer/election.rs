@@ -52,6 +52,7 @@ impl Signer {
         at: Time,
     ) {
         self.claimant.on_twin(twin.sent.process);
+        twin.released.into_iter().for_each(|it| self.claims.on_rival_released(it.0, it.1));
         // A release also withholds what its sender could not rule out. A process that has the key need not pay for that.
         let is_of_use = |&(process, taken): &_| {
             let costs_slots = taken::covers(taken, members.slot(), false, members);
@@ -101,8 +102,12 @@ impl Signer {
     fn stand_by(&mut self, now: Time, members: &Membership, end: Time, winner: Rank) {
         // The loser gives its grants back, or twins that start together would wait out each other's leases.
         if !self.is_standby(now) && self.claimant.has_claimed() {
-            self.twins.released =
-                Some((self.claimant.holder.process, self.legacy(members).0.taken));
+            // A shared guard's process has refused nothing by its past, which would cost its twin what voters have only guessed.
+            let taken = match self.claimant.shared.enrolment() {
+                Some(_) => taken::signed(self.claimant.last_used, members),
+                None => self.legacy(members).0.taken,
+            };
+            self.twins.released = Some((self.claimant.holder.process, taken));
             self.claimant.succeed(self.rng.random());
         }
         self.grants.forfeit();
@@ -169,6 +174,7 @@ impl Signer {
             *successor = release.successor_in_format_5(&chain, &key);
         }
         if !self.claimant.knows(last) && release.is_signed_by(&chain, &key) {
+            self.claims.on_rival_released(*last, release.past.taken);
             self.claimant.on_release(&release.past);
             let cx = cx!(self, now, members);
             self.grants.update_voters(cx);

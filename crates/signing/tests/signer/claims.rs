@@ -19,7 +19,7 @@ impl Net {
     /// Has node 0's link bring a claim to validator 1, and gives the rivals in the vote, if one comes.
     fn claim(&mut self, process: u8, slot: Slot) -> Option<Vec<Mark>> {
         let mark = Mark { process: [process; 8], second_guard: None, first: slot, early_in: slot };
-        let claim = Signing::ClaimSlots { mark, heir_of: List(Vec::new()) };
+        let claim = Signing::ClaimSlots { mark, heir_of: List(Vec::new()), trusts_guard: false };
         self.report(1, Report::Message(PeerId(0), Box::new(claim.into())));
         let mut vote = None;
         while let Some(output) = self.nodes[1].poll_output() {
@@ -74,6 +74,44 @@ fn no_vote_is_given_before_the_sync_unless_the_disk_hangs() {
     assert!(!net.signs(12));
     net.run(1.0);
     assert!(net.signs(12));
+}
+
+#[test]
+fn no_vote_is_given_while_the_marks_are_unread() {
+    let mut net = Net::new(4);
+    net.report(1, Report::LinkUp(PeerId(0)));
+    let Node { signer, members, .. } = &mut net.nodes[1];
+    signer.on_grant_news(net.now, members, &GrantNews::Unread);
+    assert_eq!(net.claim(1, 10), None);
+}
+
+#[test]
+fn many_claims_to_false_slots_leave_the_slots_before_them_free() {
+    let mut net = Net::new(4);
+    net.report(1, Report::LinkUp(PeerId(0)));
+    let mut claim = |process, slot| {
+        net.report(1, Report::Tick(Links::default()));
+        net.claim(process, slot).unwrap()
+    };
+    claim(1, 10);
+    (0..3 * MAX_MARKS as Slot).for_each(|turn| _ = claim(2, 1_000_000 + 8 * turn));
+    assert!(claim(3, 20).is_empty() && claim(3, 900_000).is_empty());
+}
+
+#[test]
+fn a_crash_loop_keeps_the_told_slot() {
+    let mut net = running();
+    for _ in 0..40 {
+        net.restart(0);
+        net.nodes[0].signer.on_standing(seam::Standing { is_behind: true, ..Default::default() });
+        net.link(0, 1..4);
+        net.run(1.0);
+    }
+    net.restart(0);
+    net.begin(10);
+    net.link(0, 1..4);
+    net.run(1.0);
+    assert!(net.signs(10));
 }
 
 #[test]

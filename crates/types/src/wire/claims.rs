@@ -6,7 +6,7 @@ use super::grants::{MAX_ANCESTORS, MAX_GRANTS, MAX_RELEASED, Place, ProcessId};
 use super::{Field, List, Malformed, Sink, wire_struct};
 use crate::{PublicKey, Slot};
 
-/// A voter keeps at most so many marks of one key, and merges those that are farthest from the present.
+/// A voter keeps at most so many marks of one key, and merges those whose gap is smallest for its distance from the present.
 pub const MAX_MARKS: usize = 8;
 /// A claim inherits the marks of at most so many processes.
 pub const MAX_INHERITED: usize = MAX_ANCESTORS + MAX_RELEASED;

@@ -51,7 +51,8 @@ wire_enum! {
         /// It has. No later holder is offered what can be signed in this slot. `millis` is the voter's monotonic clock.
         15 => Confirmed { slot: Slot, millis: u64 },
         /// Claims a run of slots. The sender refuses all that the processes in `heir_of` have signed, and takes over their marks.
-        16 => ClaimSlots { mark: Mark, heir_of: List<ProcessId, MAX_INHERITED> },
+        /// If it `trusts_guard`, so it does for all that have used its second guard file.
+        16 => ClaimSlots { mark: Mark, heir_of: List<ProcessId, MAX_INHERITED>, trusts_guard: bool },
         /// That mark is synced. These marks of other processes were on its slots before it.
         17 => Vote { mark: Mark, rivals: List<Mark, MAX_MARKS> },
     }

@@ -239,7 +239,10 @@ fn signings(header: Header) -> Vec<(&'static str, Control)> {
         ("Signing::Withdraw", Signing::Withdraw),
         ("Signing::Confirm", Signing::Confirm { slot: 300 }),
         ("Signing::Confirmed", Signing::Confirmed { slot: 300, millis: 9000 }),
-        ("Signing::ClaimSlots", Signing::ClaimSlots { mark, heir_of: List(vec![[7; 8]]) }),
+        (
+            "Signing::ClaimSlots",
+            Signing::ClaimSlots { mark, heir_of: List(vec![[7; 8]]), trusts_guard: true },
+        ),
         ("Signing::Vote", Signing::Vote { mark, rivals: List(vec![mark]) }),
         ("Signing::GapAnswer", Signing::GapAnswer { testimony: testimony.clone(), missed: 300 }),
         (
