@@ -50,4 +50,5 @@ In each round, a validator and a follower were away for longer than the retentio
 
 - The first property test found an outage of retained slots: a node that started under a false slot reported by its own slot. It now goes by one that a peer is known to be in.
 - A wiped follower held 132 blocks back until it had deleted them, and gave them as `expired` gaps. A block is now given as soon as its term ends.
+- The older record, with seed 1, found a hole in the new code. The log could not be synced for 5 s, and dropped an outage that no reader had got. The reader with no cursor was then told of later slots only. Nothing is dropped during such a fault now, and that reader's outage begins no later than any that it has missed.
 - The first run in slots of 6 s among four certified only 26 blocks, and failed its set-up, since three of the four were faulty most of the time. The short faults now pause for four slots in each half minute.

@@ -46,3 +46,19 @@ def test_a_follower_that_returns_with_an_old_roster_says_what_it_has_missed(netw
     is_told = happens(lambda: accounts_for(lines(), missed), 5)
     print(f"slot {missed} was missed, and the feed has {later_blocks()}", follower.readiness())
     assert is_told or not later_blocks()
+
+
+@pytest.mark.bug("W237")
+@pytest.mark.nightly
+@pytest.mark.seconds(45)
+def test_the_follower_of_a_validator_that_has_left_reports_the_slots_that_expire(network, trigger):
+    net = network(5, *SHORT)
+    follower = net.add_follower([net[4]])
+    net.up(nodes=net.nodes)
+    lines = follow(follower)
+    epoch = net.epoch(net.slot() + 40, net[:4] if trigger else net[:], schedule=[0])
+    net.roster.add(epoch)
+    net.give(epoch)
+    net.wait_for_slot(epoch["first_slot"] + 200)
+    missed, _ = publish(net)
+    assert happens(lambda: accounts_for(lines(), missed), 30)

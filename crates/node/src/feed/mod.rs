@@ -118,7 +118,7 @@ struct Shown {
     /// Why the last use of the disk has failed.
     fault: Option<String>,
     chain: Chain,
-    /// No entry is about an earlier slot, but for an outage, and none will be.
+    /// No entry is about an earlier slot, and none will be.
     lowest_slot: Slot,
     /// When the oldest header came whose block is neither in the log nor reported as a gap.
     unsettled_since: Option<Instant>,

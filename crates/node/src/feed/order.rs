@@ -111,7 +111,9 @@ impl Order {
         if self.absence.is_none() {
             self.present_at = Some(now);
         }
-        if let Some(heard) = heard {
+        // A log that has had no block and no reader has promised nothing, so a chain that begins at a high slot is no outage.
+        let has_begun = self.coverage.covered().is_some() || !self.ready.is_empty();
+        if let Some(heard) = heard.filter(|_| has_begun) {
             self.forget_false_slots();
             self.begin();
             self.coverage.cover(heard);

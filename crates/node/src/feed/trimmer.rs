@@ -19,9 +19,10 @@ pub fn is_deleted(block: BlockId, chain: &Chain, has_deleted: impl Fn(BlockId) -
     block.slot < chain.retained.deletable_before && has_deleted(block)
 }
 
-/// No entry is about an earlier slot than this, and none will be. Outages do not count, as they name no block.
+/// No entry is about an earlier slot than this, and none will be. An outage can begin below the floor.
 pub fn lowest_slot(log: &FeedLog) -> Slot {
-    log.entries().map(|entry| entry.slot()).fold(log.floor(), Slot::min)
+    let first_open = log.complete.as_ref().map_or(0, |it| it.end);
+    log.entries().map(|entry| entry.first_slot()).fold(log.floor().min(first_open), Slot::min)
 }
 
 /// The place after the entries that are over.
@@ -43,6 +44,9 @@ impl Front {
     ) -> Self {
         let mut front = Self { cursor: log.start(), floor: log.floor() };
         let mut floor = front.floor;
+        // The log takes no header below its floor, so that must not pass a slot which is still open.
+        let first_open = log.complete.as_ref().map_or(0, |it| it.end);
+        let first_kept = first_open.min(chain.retained.deletable_before);
         let entries = log.after(log.start()).expect("a log has its own start");
         for (entry, cursor) in entries.take_while(|it| it.1.count() <= end) {
             match entry {
@@ -53,7 +57,7 @@ impl Front {
                     continue;
                 }
                 FeedEntry::Block { block, .. } if !is_deleted(block, chain, &has_deleted) => break,
-                _ if entry.slot() >= chain.retained.deletable_before => break,
+                _ if entry.slot() >= first_kept => break,
                 _ => floor = floor.max(entry.slot() + 1),
             }
             if !matches!(entry, FeedEntry::Outage { .. }) {
@@ -99,6 +103,7 @@ mod tests {
     fn log_of(entries: impl IntoIterator<Item = FeedEntry>) -> FeedLog {
         let mut log = FeedLog::new(1);
         entries.into_iter().for_each(|entry| log.push(entry, 0));
+        log.complete = Some(0..500);
         log
     }
 
@@ -121,6 +126,24 @@ mod tests {
         let mut chores = std::iter::repeat_with(|| trimmer.due(&log, &chain(400), has_deleted));
         assert!(chores.by_ref().take(SPARE_CHORES).all(|it| it.is_none()));
         assert_eq!(chores.next().unwrap(), Some((6, 396)));
+    }
+
+    #[test]
+    fn the_lowest_slot_allows_for_an_outage_that_has_come_or_is_yet_to() {
+        let mut log = log_of([block(20), block(30)]);
+        log.complete = Some(0..10);
+        log.drop_oldest(1, 21);
+        assert_eq!(lowest_slot(&log), 10);
+        log.push(FeedEntry::Outage { first: 10, last: 40 }, 0);
+        log.complete = Some(0..41);
+        assert_eq!(lowest_slot(&log), 10);
+    }
+
+    #[test]
+    fn the_floor_passes_no_slot_that_is_still_open() {
+        let mut log = log_of((10..20).map(block));
+        log.complete = Some(0..15);
+        assert_eq!(Front::of(&log, u64::MAX, &chain(400), |_| true).floor, 15);
     }
 
     #[test]

@@ -195,10 +195,11 @@ impl Writer {
         next_at
     }
 
-    /// Drops the oldest entries, as far as custody has deleted their blocks.
+    /// Drops the oldest entries, as far as custody has deleted their blocks. None goes while the log cannot be synced,
+    /// since readers cannot get it then.
     fn drop_expired(&mut self, order: &mut Order) {
         let due = {
-            let Shown { log, chain, .. } = &*self.shown.borrow();
+            let Shown { log, chain, fault: None, .. } = &*self.shown.borrow() else { return };
             let has_deleted = |block| self.store.has_deleted_block(block);
             log.as_ref().and_then(|log| self.trimmer.due(log, chain, has_deleted))
         };

@@ -23,6 +23,7 @@ impl Rig {
     fn in_slot(slot: Slot) -> Self {
         let (now, log) = (Instant::now(), FeedLog::new(1));
         let mut rig = Self { order: Order::new(now, &log), log, now };
+        rig.order.begin();
         rig.hear(slot);
         rig
     }
@@ -262,4 +263,17 @@ fn no_block_is_held_back_until_it_is_deleted() {
     assert_eq!(rig.after(AT_ONCE), "");
     rig.order.chain.retained = Retained { oldest: 9, deletable_before: 9, ..Retained::default() };
     assert_eq!(rig.after(AT_ONCE), "gap:7 8 20");
+}
+
+#[test]
+fn a_chain_that_begins_at_a_high_slot_is_no_outage() {
+    let mut rig = Rig::in_slot(0);
+    rig.order = Order::new(rig.now, &rig.log);
+    rig.hear(0);
+    rig.hear(1_000_000);
+    rig.ready([1_000_000]);
+    assert_eq!(rig.after(AT_ONCE), "1000000");
+    rig.hear(1_000_000);
+    assert_eq!(rig.after(AT_ONCE), "");
+    assert_eq!(rig.order.complete(), Some(999_900..999_996));
 }
