@@ -178,7 +178,9 @@ impl Claims {
         let ahead = if horizon > members.slot() { 1 } else { (members.leeway() / 2).max(1) };
         let last = *members.calendar().until(horizon, ahead).end();
         let soon = (1..=ahead).map(|it| members.calendar().after(horizon, it));
-        let slots = signable(members).chain(soon).filter(|&it| it <= last);
+        // Far rounds are too many to claim. Each waits until it is told, or published.
+        let is_near = |&slot: &Slot| slot <= last && could_sign(horizon, slot, members);
+        let slots = signable(members).chain(soon).filter(is_near);
         slots.filter(|&it| self.claim_of(it, members).is_none() && is_turn(it)).collect()
     }
 

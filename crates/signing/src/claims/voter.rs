@@ -12,6 +12,7 @@ use swell_types::{Membership, PeerId, PublicKey, Slot};
 
 use super::{covers, overlap};
 use crate::Cx;
+use crate::slots::is_false;
 
 /// The owner of a mark that stands for those of several processes. Nobody inherits it.
 const SEVERAL: ProcessId = [0; 8];
@@ -61,6 +62,12 @@ impl Voter {
             }
         }
         has_passed
+    }
+
+    /// A release leaves out what was signed in false slots, so nobody may inherit the marks of those.
+    pub fn on_release(&mut self, key: &PublicKey, present: Slot, members: &Membership) {
+        let marks = self.marks.get_mut(key).into_iter().flatten();
+        marks.filter(|it| is_false(it.first, present, members)).for_each(|it| it.process = SEVERAL);
     }
 
     /// A link has begun or ended.

@@ -242,6 +242,7 @@ impl Grantor {
             && self.stopped.insert(peer)
         {
             self.releases.insert(key, release.clone());
+            self.voter.on_release(&key, taken::present(members).max(self.reached), members);
             self.disk.unsaved.insert(key);
         }
     }

@@ -44,6 +44,9 @@ fn a_release_after_an_early_block_takes_no_later_slot() {
         net.link(0, 1..4);
         net.run(4.0);
         assert!(!net.signs(100 + early) && !net.signs(111), "{rounds} {early}");
+        // A round that the chain has not told is claimed when it is published.
+        free.into_iter().for_each(|it| net.nodes[0].begin_signing(net.now, 100 + it));
+        net.run(0.5);
         assert_eq!(free.map(|it| net.signs(100 + it)), [true; 2], "{rounds} {early}");
     }
 }

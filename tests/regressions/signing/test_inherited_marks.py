@@ -1,0 +1,54 @@
+"""A process must not inherit the mark of a slot unless it knows what was signed there."""
+
+import time
+
+import pytest
+
+from regressions.signing.twins import TOLD, begin
+from rig import block, require
+
+
+def sign_alone_and_crash(net, slot):
+    """Validator 0 gets its votes, loses its network, signs, and crashes."""
+    net[0].advance(slot)
+    time.sleep(1)
+    with net.links.cut([net[0]]):
+        require(net[0].insist(slot, block(), 5), "validator 0 does not sign")
+        net[0].kill()
+
+
+@pytest.mark.bug("S48")
+def test_a_clean_move_frees_no_slot_that_was_signed_far_ahead(network, trigger):
+    """Validator 0's chain is over a retention ahead, and then goes back. Every voter has synced
+    the claim. In the control the old host crashes, and so releases nothing."""
+    net = begin(network(4, *TOLD), slot=4)
+    sign_alone_and_crash(net, 150)
+    net[0].start()
+    net.advance(5)
+    require(net[0].insist(5, block(), 10), "validator 0 does not sign again")
+    net[0].stop() if trigger else net[0].kill()
+    net[0].disk.wipe_host()
+    net[0].start()
+    net.advance(8)
+    require(net[0].insist(8, block(), 30), "the new host does not sign")
+    net.advance(150)
+    assert not net[0].insist(150, block(), 5)
+
+
+@pytest.mark.open
+@pytest.mark.bug("S49")
+@pytest.mark.parametrize("content", ["none", "zeros", "an old copy"])
+def test_a_second_file_that_has_lost_its_content_inherits_no_mark(network, trigger, content):
+    """The data directory is lost too. In the control the second file is deleted."""
+    net = begin(network(4, *TOLD), slot=4)
+    (second,) = net[0].home.glob("signed-*")
+    old = second.read_bytes()
+    sign_alone_and_crash(net, 5)
+    net[0].disk.wipe()
+    if trigger:
+        second.write_bytes({"none": b"", "zeros": bytes(len(old)), "an old copy": old}[content])
+    else:
+        second.unlink()
+    net[0].start()
+    net.advance(5)
+    assert not net[0].insist(5, block(), 8)
