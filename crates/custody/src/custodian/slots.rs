@@ -71,7 +71,7 @@ impl Custodian {
     }
 
     fn delete_ended(&mut self, cx: &mut Cx, first_false: Option<Slot>) {
-        self.pins.review_lost(cx, &self.holdings, || self.repairer.has_heard_keepers());
+        self.pins.review_lost(cx, &self.holdings, || self.repairer.has_heard_keepers(cx));
         let lost = &self.pins.lost;
         for deleted in self.holdings.delete_ended(cx.now, first_false, |root| lost.may_be_on(root))
         {

@@ -134,9 +134,10 @@ impl Repairer {
             && self.lists.pins.progress(peer).is_none()
     }
 
-    /// True if a round has ended in which half of the keepers have returned their records.
-    pub fn has_heard_keepers(&self) -> bool {
-        let Some(canvass) = &self.canvass else { return !self.is_listing() };
+    /// True if a round has ended in which half of the keepers have returned their records. A follower needs all of its
+    /// upstreams.
+    pub fn has_heard_keepers(&self, cx: &Cx) -> bool {
+        let Some(canvass) = &self.canvass else { return self.upstream_records.has_heard_all(cx) };
         let (read, unread) = canvass.split_keepers(&self.lists);
         read.len() >= unread.len().max(1) && !self.is_listing()
     }
@@ -381,7 +382,11 @@ impl Repairer {
             Some(canvass) => canvass.has_ended(cx, &self.lists, &self.catch_up),
             None => {
                 self.catch_up.has_read_since(Gap::Outage)
-                    && !self.upstream_records.are_awaited(cx.now, &self.lists.pins)
+                    && !self.upstream_records.are_awaited(
+                        cx,
+                        &self.lists,
+                        self.attendance.recovery.is_on,
+                    )
             }
         };
         if has_ended {

@@ -44,7 +44,7 @@ impl Repairer {
             holdings.ledger.set_listed(root, Blocks::Known, !wants);
         }
         self.lists.blocks.ask(cx, Topic::Blocks, holdings.ledger.list(Blocks::Known));
-        self.upstream_records.read(cx.now, &mut self.lists.pins);
+        self.upstream_records.read(cx, &mut self.lists);
         self.lists.pins.ask(cx, Topic::Pins, holdings.ledger.pins());
     }
 
