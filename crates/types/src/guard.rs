@@ -1,5 +1,6 @@
 //! Who allows a node's signatures, and why a node signs nothing.
 
+use crate::Slot;
 use crate::wire::grants::Taken;
 use crate::wire::wire_struct;
 
@@ -70,7 +71,10 @@ pub enum GuardNews {
     /// The operator says that no other process runs with this key. It has no effect with a shared guard.
     Promote,
     /// This process cannot sign, and should hand the key to a spare that stands by. With a shared guard, the lease does that.
-    Yield,
+    Yield {
+        /// The last slot for which a block or a stream may have left this host. A later one was only tried, and stays free.
+        last_sent: Option<Slot>,
+    },
 }
 
 /// What a process is to its key.

@@ -4,9 +4,16 @@ import time
 
 import pytest
 
-from regressions.signing.guarded import guarded, seconds_until_certified, signing, standing_by
+from regressions.signing.guarded import (
+    guarded,
+    seconds_until_certified,
+    signing,
+    standing_by,
+    wait_for_a_slice,
+)
 from regressions.signing.twins import (
     BY_CLOCK,
+    TOLD,
     begin,
     either_guard,
     race,
@@ -90,3 +97,37 @@ def test_a_key_goes_to_and_from_a_host_whose_guard_file_fails(network, guard):
     active.disk.mend()
     spare.stop()
     assert signs_soon(active, 15)
+
+
+@pytest.mark.bug("C198")
+@either_guard
+def test_a_passing_disk_fault_beside_a_spare_costs_no_told_slot(network, guard, trigger):
+    """The chain offers the same block throughout. In the control the key has no spare."""
+    net, data = begin(network(4, *TOLD), guard, slot=4), block()
+    hosts = [net[0], *([start_spare(net[0], 4)] if trigger else [])]
+    net.advance(5)
+    time.sleep(1)
+    net[0].disk.fail(Fault.WRITES | Fault.SYNCS)
+    require(not net[0].offer(5, data), "the node signs with no disk")
+    time.sleep(7)
+    net[0].disk.mend()
+    assert happens(lambda: any(it.offer(5, data, timeout_ms=2000) for it in hosts), 15, 0.3)
+
+
+@pytest.mark.bug("C198")
+@pytest.mark.second_signature
+@either_guard
+def test_a_host_that_yields_leaves_its_spare_no_slot_that_it_has_signed(network, guard):
+    """Slices of a stream have left, with no header. The host then tries the next slot in vain."""
+    net = begin(network(4, *TOLD), guard, slot=4)
+    active, spare = net[0], start_spare(net[0], 4)
+    net.advance(5)
+    stream = active.open_stream(5).write(block(300_000))
+    wait_for_a_slice(net[1], 5)
+    active.disk.fail(Fault.WRITES | Fault.SYNCS, file="guard")
+    require(not stream.finish() and not active.offer(6, block()), "the node signs with no disk")
+    require(happens(lambda: "leaves its key" in active.log(), 15), "the node does not yield")
+    assert not spare.insist(5, block(), 5)
+    net.advance(6)
+    assert spare.insist(6, block(), 15)
+    active.disk.mend()

@@ -95,6 +95,7 @@ impl Driver {
     ) -> Result<(), PublishError> {
         // A client that reads the same wall clock may be a moment ahead of our chores.
         self.chores();
+        self.check_not_yielding()?;
         // The slot's turn and its stakes may be another set's than this node goes by.
         if self.lacks_set(slot) || self.may_have_cut_roster() {
             return Err(PublishError::CatchingUp);
@@ -113,6 +114,7 @@ impl Driver {
     ) -> Result<Publication, Error> {
         let commitment = encoded.commitment();
         self.may_publish(slot, commitment.layout().block_bytes(), Some(commitment.root()))?;
+        self.note_sending(slot);
         let block = BlockId { slot, proposer: self.swarm().key(), root: commitment.root() };
         let certificate = self.clients.certificates.add(block, MAX_WAITING);
         let certificate = certificate.inspect_err(|_| self.workers.dropped.client += 1)?;

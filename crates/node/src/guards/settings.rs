@@ -11,6 +11,7 @@ use swell_protocol::{Config, Slot};
 use swell_store::{Options, Store};
 
 use super::places::{Folders, Places};
+use super::yielding::Yielding;
 use super::{GuardFiles, GuardKind, Guards, SharedLink};
 use crate::config::{self, ConfigFile, FileError};
 use crate::driver::inbox::Mailer;
@@ -158,7 +159,8 @@ impl GuardSettings {
         };
         let start = |guard| SharedLink::start(guard, files.recorded(store), store, mailer);
         let shared = shared.map(start).transpose()?;
-        Ok(Guards { kind, files, shared, has_warned: false.into(), yielding: Default::default() })
+        let yielding = Yielding::new(config.last_used()).into();
+        Ok(Guards { kind, files, shared, has_warned: false.into(), yielding })
     }
 }
 

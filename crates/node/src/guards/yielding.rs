@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use swell_guard::GuardFault;
-use swell_protocol::{GuardNews, Input, Reason};
+use swell_protocol::{GuardNews, Hindrance, Input, PublishError, Reason, Slot};
 
 use crate::driver::Driver;
 
@@ -22,9 +22,17 @@ const REST: Duration = Duration::from_secs(60);
 pub struct Yielding {
     unfit_since: Option<Instant>,
     yielded_at: Option<Instant>,
+    /// The last slot for which a block or a stream may have left this host. A chain may be waiting for the turn that a guard
+    /// file has refused, so the spare must not be kept from that.
+    last_sent: Option<Slot>,
 }
 
 impl Yielding {
+    /// Earlier processes may have signed up to `last_used`.
+    pub fn new(last_used: Option<Slot>) -> Self {
+        Self { last_sent: last_used, ..Self::default() }
+    }
+
     /// Says whether to yield now. A process `is_unfit` if it cannot sign, and hears a twin stand by.
     fn is_due(&mut self, now: Instant, is_unfit: bool) -> bool {
         self.unfit_since = is_unfit.then(|| self.unfit_since.unwrap_or(now));
@@ -50,7 +58,23 @@ impl Driver {
             tracing::warn!(
                 "this node cannot sign, and leaves its key to the spare; see swell status"
             );
-            self.handle(Input::Guard(GuardNews::Yield));
+            let last_sent = super::locked(&self.guards.yielding).last_sent;
+            self.handle(Input::Guard(GuardNews::Yield { last_sent }));
+        }
+    }
+
+    /// Must come before a block's header or a stream's slice is signed.
+    pub fn note_sending(&self, slot: Slot) {
+        let mut yielding = super::locked(&self.guards.yielding);
+        yielding.last_sent = yielding.last_sent.max(Some(slot));
+    }
+
+    /// Refuses a publish while the lease goes to the spare. Even a try would keep that from the slot.
+    pub fn check_not_yielding(&self) -> Result<(), PublishError> {
+        let abstains = super::locked(&self.guards.yielding).abstains(self.now.real);
+        match abstains && self.guards.shared.is_some() {
+            true => Err(PublishError::Hindered(Hindrance::LeaseElsewhere)),
+            false => Ok(()),
         }
     }
 

@@ -296,7 +296,7 @@ impl State {
                 self.processes[index].must_wait = false;
                 self.tell_guard(index, GuardNews::Promote);
             }
-            Yield(index) => self.tell_guard(index, GuardNews::Yield),
+            Yield(index) => self.tell_guard(index, GuardNews::Yield { last_sent: Some(Slot::MAX) }),
             Unplug(index) => self.register.toggle(index),
             // A wall clock that the model moves at will would hide a freeze, or fake one.
             Freeze(index) if !self.processes[index].node.config.slots_follow_clock => {

@@ -123,7 +123,9 @@ fn a_clean_stop_hands_the_key_over_and_leaves_a_spare_behind() {
 fn a_process_that_yields_signs_nothing_more_and_leaves_its_spare_the_unsigned_slots() {
     let (mut net, mut spare) = pair(4, 4, false);
     net.nodes[0].begin_signing(net.now, 10);
-    net.nodes[0].tell_guard(net.now, GuardNews::Yield);
+    // The guard refuses this one.
+    net.nodes[0].begin_signing(net.now, 11);
+    net.nodes[0].tell_guard(net.now, GuardNews::Yield { last_sent: Some(10) });
     net.run(0.25);
     assert_eq!([net.signs(10), net.signs(11)], [false, false]);
     meet(&mut spare, &mut net.nodes[0], net.now);
