@@ -2,7 +2,7 @@
 
 **Found by** the test of the claims.
 
-**How it showed.** An idle node wrote 120 kB a second, blocks waited up to 2.4 s, and a takeover lost 17 rounds. No release had this.
+**How it showed.** A node wrote 340 kB for each height, blocks waited up to 2.4 s, and a takeover lost 17 rounds. Merged marks also cost turns many heights after a crash. No release had this.
 
 **Cause.** Hundreds of unnamed rounds can be signed, and each was claimed by itself. Those claims evicted the one that was needed.
 

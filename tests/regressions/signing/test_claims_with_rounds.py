@@ -83,3 +83,26 @@ def test_a_key_keeps_its_turns_long_after_a_crash(network, trigger):
             lost.append((height, reply["reason"]))
         time.sleep(0.5)
     assert not lost, str(lost)
+
+
+@pytest.mark.nightly
+@pytest.mark.parametrize("run", range(4))
+def test_a_key_keeps_its_turns_long_after_a_crash(network, trigger, run):
+    """The key has etcd, and gets a new disk. In the control it keeps its disk."""
+    net, _ = chain(network, 4, True)
+    begin(net, "etcd", slot=4 * ROUNDS, proposer=net[0])
+    time.sleep(1)
+    net[0].kill()
+    if trigger:
+        net[0].disk.wipe()
+    net[0].start().advance(4 * ROUNDS)
+    net.wait_ready()
+    lost = []
+    for height in range(5, 40):
+        proposer = net[1 - height % 2]
+        net.advance(height * ROUNDS, proposer=proposer)
+        reply = proposer.offer(height * ROUNDS, block(1000), timeout_ms=3000)
+        if not reply and height > 7:
+            lost.append((height, reply["reason"]))
+        time.sleep(1)
+    assert not lost, str(lost)

@@ -73,7 +73,13 @@ impl Voters {
         let mut all = Vec::from_iter(eligible(key, epoch));
         all.sort_by_cached_key(|(_, it)| (Reverse(priority(key, &it.key, 1)), it.key));
         let mut weights = BTreeMap::from_iter(all.iter().take(DRAWN_VOTERS).map(|it| (it.0, 1)));
-        all.sort_by_key(|(_, it)| Reverse(it.stake));
+        // A key with an address may be dialled by rich validators that have none.
+        let own = owner(key, epoch).and_then(|it| epoch.validator(it));
+        if own.is_none_or(|it| it.address.is_some()) {
+            let everybody = quorum::validators(epoch).zip(epoch.roster().validators());
+            all = everybody.filter(|(_, it)| it.key != *key).collect();
+        }
+        all.sort_by_key(|(_, it)| (Reverse(it.stake), it.key));
         let mut rich = Vec::from_iter(all.iter().take(RICH_VOTERS).map(|it| it.0));
         let stakes = quorum::Weight::of(epoch, rich.iter().copied().chain(owner(key, epoch)));
         for peer in rich.drain(..).filter(|_| stakes.is_quorum()) {
