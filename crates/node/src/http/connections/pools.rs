@@ -63,13 +63,13 @@ impl Pools {
     pub fn admit(&self, pool: &Pool, newcomer: &Arc<Connection>, reason: Shed) {
         let mut members = locked(pool);
         let is_trusted = std::ptr::eq(pool, &self.trusted);
-        if members.len() >= if is_trusted { self.max_trusted } else { self.max_strangers } {
-            if let Some(member) = next_to_go(members.values(), &mut locked(&self.oldest_closed_at))
-                .and_then(|id| members.remove(&id))
-            {
-                member.evict();
-                self.shed.count(reason);
-            }
+        let most = if is_trusted { self.max_trusted } else { self.max_strangers };
+        if members.len() >= most
+            && let Some(id) = next_to_go(members.values(), &mut locked(&self.oldest_closed_at))
+            && let Some(member) = members.remove(&id)
+        {
+            member.evict();
+            self.shed.count(reason);
         }
         members.insert(newcomer.id, newcomer.clone());
     }
