@@ -1,4 +1,4 @@
-"""A node with an emptied, restored or damaged disk does not call a block that it has confirmed missing."""
+"""A node with an emptied, restored or damaged disk denies no block that it has confirmed."""
 
 import os
 import time
