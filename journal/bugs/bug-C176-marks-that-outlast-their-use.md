@@ -5,10 +5,10 @@
 | how it showed | cause | fix |
 |---|---|---|
 | After twelve turns in false slots and a change of host, the key signed nothing for good | The voter merged the marks farthest from the false slots, and at last the two on both sides of the gap | It merges the pair whose gap is smallest for its distance |
-| A crash, an emptied directory and one more restart lost a told slot. So did a restored or moved directory | Only the first process of an empty directory passed over the marks of its second guard file | The voter gives those marks to any directory that has not been active in its place |
+| A crash, an emptied directory and one more restart lost a told slot. | Only the first process of an empty directory passed over the marks of its second guard file | The voter gives those marks to that process, whose heirs then have them |
 | So did a loop of over 16 crashes | The mark's owner fell out of the disk's list of processes | An heir's first question takes the marks too |
 | So did an outage of etcd after which the spare got the lease | The spare ignored the word of the process that stood by, or mixed it with the voters' guesses | That word is exact, and is kept apart |
 
 **Test.** `tests/regressions/signing/test_lasting_marks.py`, and `crates/signing/tests/signer/claims.rs`.
 
-**Cost.** None. With etcd a key keeps no second guard file, so there a crash with another directory still loses the claimed slots.
+**Cost.** None. A crash still loses the claimed slots with etcd, where a key keeps no second guard file, and with a restored or moved directory. We let such directories inherit too, and a backup of both files then signed a slot again.

@@ -66,25 +66,6 @@ def test_a_takeover_costs_two_rounds(network, guard, trigger):
     assert spare.insist(5 * step + 3, block(), 5)
 
 
-def test_a_key_keeps_its_turns_long_after_a_crash(network, trigger):
-    """The key has etcd, and gets a new disk. In the control it keeps its disk."""
-    net, _ = chain(network, 4, True)
-    begin(net, "etcd", slot=4 * ROUNDS, proposer=net[0])
-    time.sleep(1)
-    net[0].kill()
-    if trigger:
-        net[0].disk.wipe()
-    net[0].start().advance(4 * ROUNDS)
-    net.wait_ready()
-    lost = []
-    for height in range(10, 60):
-        net.advance(height * ROUNDS, proposer=net[0])
-        if not (reply := net[0].offer(height * ROUNDS, block(1000), timeout_ms=3000)):
-            lost.append((height, reply["reason"]))
-        time.sleep(0.5)
-    assert not lost, str(lost)
-
-
 @pytest.mark.nightly
 @pytest.mark.parametrize("run", range(4))
 def test_a_key_keeps_its_turns_long_after_a_crash(network, trigger, run):

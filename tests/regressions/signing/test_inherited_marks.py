@@ -52,3 +52,22 @@ def test_a_second_file_that_has_lost_its_content_inherits_no_mark(network, trigg
     net[0].start()
     net.advance(5)
     assert not net[0].insist(5, block(), 8)
+
+
+@pytest.mark.bug("S46")
+@pytest.mark.parametrize("directory", ["replaced", "overwritten"])
+def test_a_stopped_nodes_backup_of_both_files_inherits_no_mark(network, trigger, directory):
+    """The backup is taken as the manual says. In the control only the directory is restored."""
+    net = begin(network(4, *TOLD), slot=4)
+    net[0].stop()
+    (second,) = net[0].home.glob("signed-*")
+    backup, old = net[0].disk.back_up(), second.read_bytes()
+    net[0].start().advance(4)
+    net.wait_ready()
+    sign_alone_and_crash(net, 5)
+    net[0].disk.restore(backup, in_place=directory == "overwritten")
+    if trigger:
+        second.write_bytes(old)
+    net[0].start()
+    net.advance(5)
+    assert not net[0].insist(5, block(), 8)

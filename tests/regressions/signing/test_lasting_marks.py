@@ -67,21 +67,14 @@ def test_a_crash_loop_keeps_the_told_slot(network, guard, trigger):
     assert net[0].insist(8, block(), 12)
 
 
-@pytest.mark.parametrize("directory", ["restored", "moved", "without its grants"])
-def test_a_crash_keeps_the_told_slot_beside_the_second_file(network, trigger, directory):
-    """The second guard file has every signature. In the control the node stops cleanly."""
+def test_a_crash_keeps_the_told_slot_beside_the_second_file(network, trigger):
+    """The files of grants are lost. In the control the node stops cleanly."""
     net = begin(network(4, *TOLD), slot=4)
-    net[0].stop()
-    backup = net[0].disk.back_up()
-    net[0].start().advance(4)
-    net.wait_ready().advance(5)
+    net.advance(5)
     time.sleep(1)
     net[0].kill() if trigger else net[0].stop()
-    if directory == "without its grants":
-        for path in net[0].disk.damage().glob("grants*"):
-            path.unlink()
-    else:
-        net[0].disk.restore(backup if directory == "restored" else net[0].disk.back_up())
+    for path in net[0].disk.damage().glob("grants*"):
+        path.unlink()
     net[0].start().advance(5)
     assert net[0].insist(5, block(), 12)
 

@@ -11,8 +11,8 @@
 //!
 //! A rival is no obstacle if the claimant refuses all that it has signed. That is so if it has run on this disk, whose guard
 //! has its signatures, or has stopped and said in its release what it signed. The voter gives such marks to the claimant.
-//! It also gives a new or copied data directory the marks of those that have used its second guard file. A directory that has
-//! been active in its place may have been rolled back together with that file.
+//! It also gives an empty data directory the marks of those that have used its second guard file. Any other directory may
+//! be a backup that was restored together with that file.
 //!
 //! A slot can be signed one slot early, so the claim goes out a slot before a known turn, and no block waits for it.
 //! A linked voter whose release lacks [`Feature::CLAIMS`] counts as a vote, and its grant is then the only check.
@@ -248,7 +248,7 @@ impl Claims {
         let is_news = self.introduced.insert(peer, inherited.len()) != Some(inherited.len());
         let heir_of = List(if is_news { inherited } else { Vec::new() });
         self.asked.insert(peer, mark);
-        let trusts_guard = cx.claimant.lineage.disk != Disk::Proven;
+        let trusts_guard = cx.claimant.lineage.disk == Disk::Empty;
         cx.send(peer, Signing::ClaimSlots { mark, heir_of, trusts_guard });
     }
 
