@@ -23,6 +23,8 @@ The running time could have been waived while the slot moves in small steps. But
 | with its last slot | keeps | never deletes |
 | **with its last slot and the running time since, for one term** | keeps | deletes |
 
+An upstream that is sound and stands still [held the slot for ever](bugs/bug-C165-a-stopped-upstream-held-an-archive.md) at first. It now counts for one term from when another is a retention ahead.
+
 A start knows no last slot. To wait a whole term then would stop deletion at an archive that is restarted each week, so a start waits for one retention of the network.
 **That leaves a limit.** Blocks go early if they have had their running time, the archive's own chain is false, and every upstream that it hears has a third of the stake behind the same false slot for a retention.
 
