@@ -11,8 +11,10 @@ use crate::catch_up::Gap;
 /// How far a node's past reaches.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Retained {
-    /// Peers list every block from this slot on, if this node's own slot is right.
+    /// Peers list every block from this slot on. It goes by their slot where that is ahead of this node's.
     pub oldest: Slot,
+    /// Peers have deleted blocks of earlier slots. That is beyond `oldest` only while the chain replays.
+    pub deleted_before: Slot,
     /// Like `oldest`, by a slot that a peer is known to be in. A false slot or clock of this node's does not raise it.
     pub expired_before: Slot,
     /// This node deletes no block from this slot on. An archive's is far earlier than `oldest`.
@@ -30,9 +32,12 @@ impl Custody {
         let terms = custodian.terms(&self.env(now, members));
         let (own, retention) = (members.slot(), &terms.holdings.ledger.retention);
         let supported = own.min(retention.confirmed().max(view.latest));
-        // The deletion of a block of a false slot says nothing of the true ones.
+        // The deletion of a block of a false slot says nothing of the true ones. A chain that replays can be behind
+        // the true deletions, and need not know how far it had come.
         let reached = own.max(custodian.reached()).max(view.reached);
-        let is_true = |&deleted: &Slot| deleted <= calendar.before(reached, RETAINED_SLOTS);
+        let last_true =
+            calendar.before(reached, RETAINED_SLOTS).max(calendar.after(own, calendar.retained()));
+        let is_true = |&deleted: &Slot| deleted <= last_true;
         let deleted = Some(terms.deleted_before).filter(is_true).unwrap_or(0);
         // Only a chain that tells its slots can outrun their time.
         let aged = match self.config.retained_for() {
@@ -46,7 +51,8 @@ impl Custody {
         let archived_from =
             retention.archive.is_on().then(|| retention.archive.oldest_for_clients());
         Retained {
-            oldest: oldest_in(own),
+            oldest: oldest_in(view.latest.clamp(own, *members.live_slots().end().max(&own))),
+            deleted_before: deleted,
             expired_before: oldest_in(own.min(view.latest)),
             deletable_before: archived_from.into_iter().fold(oldest_in(supported), Slot::min),
             first_live: *calendar.live(supported).start(),

@@ -5,15 +5,16 @@
 
 use std::ops::Range;
 
+use swell_protocol::Slot;
 use swell_protocol::custody::Retained;
-use swell_protocol::{Slot, Time};
 
 use super::Standing;
 
 #[derive(Clone, Copy)]
 pub enum Hearing {
     Broken,
-    Unbroken { first: Slot, gap_ended_at: Time },
+    /// With what was retained when it began.
+    Unbroken(Retained),
 }
 
 impl Hearing {
@@ -28,14 +29,13 @@ impl Hearing {
             *self = Self::Broken;
             return None;
         }
-        let Retained { oldest, first_live, gap_ended_at, .. } = retained;
-        let first = match *self {
-            Self::Unbroken { first, gap_ended_at: at } if at == gap_ended_at && !has_lost_hints => {
-                first
-            }
-            _ => oldest,
+        let began = match *self {
+            Self::Unbroken(it) if it.gap_ended_at == retained.gap_ended_at && !has_lost_hints => it,
+            _ => retained,
         };
-        *self = Self::Unbroken { first, gap_ended_at };
-        (first <= first_live).then_some(first..first_live)
+        *self = Self::Unbroken(began);
+        // A chain that replays passes slots again whose blocks no peer has.
+        let end = retained.first_live;
+        (began.oldest <= end).then(|| began.deleted_before.clamp(began.oldest, end)..end)
     }
 }
