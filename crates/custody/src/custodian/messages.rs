@@ -71,7 +71,7 @@ impl Custodian {
                 pins.outbox.on_acknowledged(cx, holdings, peer, session, upto)
             }
             Repair::KeepPins { name } => {
-                pins.log.followers.on_name(cx, &pins.log.records, peer, name)
+                pins.log.followers.on_name(cx, &mut pins.log.records, peer, name)
             }
             Repair::KeepingPins { .. } if !cx.is_follower() || links::is_follower(peer) => {}
             Repair::KeepingPins { has_records } => {

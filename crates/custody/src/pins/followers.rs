@@ -37,18 +37,20 @@ pub struct Followers(BTreeMap<PeerId, PublicKey>);
 
 impl Followers {
     /// A follower has given its name. Only the first on a link counts.
-    pub fn on_name(&mut self, cx: &mut Cx, records: &Records, peer: PeerId, name: [u8; 32]) {
+    pub fn on_name(&mut self, cx: &mut Cx, records: &mut Records, peer: PeerId, name: [u8; 32]) {
         if links::is_follower(peer) && !self.0.contains_key(&peer) {
             let mut owner = PublicKey(name);
             owner.0[..MARK.len()].copy_from_slice(&MARK);
             self.0.insert(peer, owner);
-            let has_records = records.is_unread || records.list(owner).is_some();
+            let has_records = records.set_linked(owner, true) || records.is_unread;
             cx.send(peer, Repair::KeepingPins { has_records });
         }
     }
 
-    pub fn on_link_down(&mut self, peer: PeerId) {
-        self.0.remove(&peer);
+    pub fn on_link_down(&mut self, records: &mut Records, peer: PeerId) {
+        if let Some(owner) = self.0.remove(&peer) {
+            records.set_linked(owner, false);
+        }
     }
 
     /// The owner of the records that a link sends and asks for.

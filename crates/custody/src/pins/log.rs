@@ -59,10 +59,6 @@ impl RecordLog {
         let Some(owner) = self.followers.owner(cx, peer) else { return };
         let (calendar, retention) = (cx.members.calendar(), &holdings.ledger.retention);
         let is_follower = is_followers(owner);
-        if is_follower && records.is_empty() && self.records.list(owner).is_none() {
-            // The numbers of an owner with no records would take room that nothing bounds.
-            return cx.answer(peer, Repair::PinsKept { session, upto: 0 });
-        }
         let has_room = if is_follower {
             let last =
                 calendar.after(holdings.reached.slot().max(cx.frontier()), calendar.retained());
@@ -122,13 +118,15 @@ impl RecordLog {
     pub fn on_synced(&mut self, cx: &mut Cx, is_synced: bool) {
         let synced = self.syncing.take().unwrap_or_default();
         for ((peer, owner), batches) in synced.into_iter().filter(|_| is_synced) {
+            // The follower may have gone, and another may have its link's number.
+            if is_followers(owner) && self.followers.owner(cx, peer) != Some(owner) {
+                continue;
+            }
             let mut answer = None;
             for Batch { session, numbers: (after, upto), .. } in batches {
                 let upto = self.records.on_numbers(owner, session, after, upto);
                 answer = Some(Repair::PinsKept { session, upto });
             }
-            // Another follower may have the link's number by now.
-            let answer = answer.filter(|_| self.followers.owner(cx, peer) == Some(owner));
             answer.into_iter().for_each(|answer| cx.answer(peer, answer));
         }
         self.sync_if_due(cx);

@@ -97,7 +97,7 @@ impl Pins {
     }
 
     pub fn on_link_down(&mut self, cx: &Cx, peer: PeerId) {
-        self.log.followers.on_link_down(peer);
+        self.log.followers.on_link_down(&mut self.log.records, peer);
         if cx.is_follower() {
             self.set_upstream(peer, false);
         }

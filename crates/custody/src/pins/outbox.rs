@@ -324,15 +324,21 @@ impl Outbox {
         for _ in 0..messages {
             let is_retry = cursor.retry_at.is_some_and(|at| cx.now >= at);
             let after = if is_retry { cursor.acknowledged } else { cursor.sent };
-            let due = Vec::from_iter(log.range(after + 1..).take(ROOTS_PER_MESSAGE));
-            let upto = due.last().map_or(after, |(number, _)| **number);
-            let records = List(due.iter().filter_map(|(_, root)| record_of(**root)).collect());
+            let (mut upto, mut records) = (after, List(Vec::new()));
+            // An archive keeps any number of pins that are no longer owed. They have no record, and take no room.
+            for (&number, &root) in log.range(after + 1..) {
+                if records.0.len() == ROOTS_PER_MESSAGE {
+                    break;
+                }
+                upto = number;
+                records.0.extend(record_of(root));
+            }
             let message = Repair::Pins { session: cursor.session, after, upto, records };
-            if (due.is_empty() && !is_retry) || !cx.request(peer, message) {
+            if (upto == after && !is_retry) || !cx.request(peer, message) {
                 return;
             }
             cursor.sent = upto;
-            cursor.has_skipped |= !due.is_empty() && log.len() < self.log.len();
+            cursor.has_skipped |= upto > after && log.len() < self.log.len();
             cursor.retry_at = cursor.retry_at.filter(|_| !is_retry).or(Some(cx.now + SEND_AGAIN));
         }
     }

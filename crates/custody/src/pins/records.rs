@@ -72,6 +72,8 @@ struct Owner {
     last_checked: Option<Root>,
     /// The owner's session, and the number up to which all of its records have come.
     received: (u32, u64),
+    /// True for a follower that is linked.
+    is_linked: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -185,6 +187,17 @@ impl Records {
         self.of_followers < MAX_OF_FOLLOWERS && own < MAX_OF_FOLLOWER
     }
 
+    /// A follower has linked or gone. Says whether it has records. Without any, its numbers last as long as its link.
+    pub fn set_linked(&mut self, owner: PublicKey, is_linked: bool) -> bool {
+        let known = self.owners.entry(owner).or_default();
+        known.is_linked = is_linked;
+        let has_records = !known.records.is_empty();
+        if !has_records && !is_linked {
+            self.owners.remove(&owner);
+        }
+        has_records
+    }
+
     /// Notes that the owner's numbers from `after` to `upto` have come, and gives the number to acknowledge.
     pub fn on_numbers(&mut self, owner: PublicKey, session: u32, after: u64, upto: u64) -> u64 {
         let received = &mut self.owners.entry(owner).or_default().received;
@@ -259,7 +272,7 @@ impl Records {
                     .map(|kept| (key, with_mark(kept.at(now), kept.is_witnessed))),
             );
             // Without its numbers, an owner's next record would look like a gap.
-            !owner.records.is_empty() || members.find(&key).is_some()
+            !owner.records.is_empty() || owner.is_linked || members.find(&key).is_some()
         });
         self.prolonged = None;
         self.of_followers = records.iter().filter(|it| is_followers(it.0)).count();
