@@ -6,7 +6,7 @@
 
 **Cause.** A release leaves out false slots, and the successor inherited all the marks of the released process.
 
-**Fix.** At a release, a voter gives the marks of false slots to nobody. A voter that misses the release does not, so most voters must be up at the stop.
+**Fix.** At a release, a voter gives the marks of false slots to nobody. A voter that misses the release does not, so most voters must be up at the stop. A process that has signed a false slot releases nothing to its twin when it stands by.
 
 **Test.** `test_a_clean_move_frees_…` in `tests/regressions/signing/test_inherited_marks.py`.
 

@@ -4,8 +4,9 @@ import time
 
 import pytest
 
-from regressions.signing.twins import TOLD, begin
-from rig import block, require
+from regressions.signing.twins import TOLD, begin, start_spare
+from rig import block, require, until
+from rig.etcd import Etcd
 
 
 def sign_alone_and_crash(net, slot):
@@ -71,3 +72,24 @@ def test_a_stopped_nodes_backup_of_both_files_inherits_no_mark(network, trigger,
     net[0].start()
     net.advance(5)
     assert not net[0].insist(5, block(), 8)
+
+
+@pytest.mark.bug("S48")
+def test_a_holder_that_stands_by_frees_no_slot_that_it_signed_far_ahead(network, trigger):
+    """etcd is restored too. In the control the slot is within a retention. It strikes by chance."""
+    net, slot = network(4, *TOLD, hosts=True), 150 if trigger else 50
+    etcd = Etcd(net, count=1).guard(net[0])
+    net.start().advance(4)
+    net.wait_ready()[0].publish(4, block())
+    until(lambda: "enrolment" in etcd.entries(net[0]), 30, "the key is not enrolled")
+    spare, backup = start_spare(net[0], 4), etcd.back_up()
+    net.advance(5)
+    sign_alone_and_crash(net, slot)
+    etcd.restore(backup)
+    net[0].start().advance(5)
+    time.sleep(4)
+    with net[0].paused():
+        time.sleep(6)
+    time.sleep(3)
+    net.advance(slot)
+    assert not spare.insist(slot, block(), 5)

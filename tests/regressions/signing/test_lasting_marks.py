@@ -100,3 +100,16 @@ def test_a_short_outage_of_etcd_costs_no_told_slot(network, trigger, lost_by):
     etcd.heal()
     time.sleep(3)
     assert one_signs(hosts, 5, block())
+
+
+@pytest.mark.parametrize("run", range(6))
+def test_a_clean_move_after_a_restart_keeps_the_told_slot(network, trigger, run):
+    """It strikes by chance. In the control the node runs for 6 s between the two stops."""
+    net = begin(network(4, *TOLD), slot=4)
+    net[0].restart().advance(4)
+    net.wait_ready().advance(5)
+    time.sleep(1 if trigger else 6)
+    require(net[0].stop() == 0, "the node does not stop cleanly")
+    net[0].disk.wipe_host()
+    net[0].start().advance(5)
+    assert net[0].insist(5, block(), 5)

@@ -21,11 +21,7 @@ pytestmark = pytest.mark.second_signature
 CLOCK = ("--slot-ms", 250)
 
 
-@pytest.mark.parametrize(("count", "offline"), [(4, 0), (10, 3), (20, 6)])
-@pytest.mark.parametrize("successor", ["spare", "new_host"])
-def test_a_crashed_node_is_replaced_within_five_seconds(network, successor, count, offline):
-    """A successor that must dial more than three voters has ten, since the cap of the last host's
-    block allows about three handshakes a second."""
+def takeover_s(network, successor, count, offline):
     net, _ = guarded(network, count, *CLOCK)
     heir = net.add_spare(net[0])
     if successor == "spare":
@@ -39,7 +35,25 @@ def test_a_crashed_node_is_replaced_within_five_seconds(network, successor, coun
         heir.start()
     took = seconds_until_certified(net, heir, began)
     print(f"the {successor} had a block certified {took:.2f} s after the crash")
-    assert took < (5 if count == 4 else 10)
+    return took
+
+
+SLOW = [pytest.mark.open, pytest.mark.nightly, pytest.mark.bug("C179")]
+
+
+@pytest.mark.parametrize(
+    ("count", "offline"), [(4, 0), pytest.param(10, 3, marks=SLOW), pytest.param(20, 6, marks=SLOW)]
+)
+@pytest.mark.parametrize("successor", ["spare", "new_host"])
+def test_a_crashed_node_is_replaced_within_five_seconds(network, successor, count, offline):
+    assert takeover_s(network, successor, count, offline) < 5
+
+
+@pytest.mark.parametrize(("count", "offline"), [(10, 3), (20, 6)])
+@pytest.mark.parametrize("successor", ["spare", "new_host"])
+def test_one_that_must_dial_many_voters_takes_under_ten(network, successor, count, offline):
+    """The cap of the last host's block allows about three handshakes a second."""
+    assert takeover_s(network, successor, count, offline) < 10
 
 
 def test_a_clean_stop_hands_the_lease_over_at_once(network):

@@ -112,25 +112,37 @@ fn several_proposers_stream_their_blocks_in_slices() {
     assert!(streamed_s < 0.6 * plain_s, "{streamed_s} s against {plain_s} s");
 }
 
+/// The p99 of honest blocks of this size, without a flood and beside one.
+fn calm_and_flooded_s(honest_mb: f64, warm_up_s: f64) -> [f64; 2] {
+    let blocks = format!("count = 8\nsize_mb = {honest_mb}\nproposers_per_slot = 6");
+    let rest = "[node]\nslot_s = 0.5\n[[adversaries]]\nwho = { count = 4 }\ndo = ['honest']";
+    [honest_mb, 0.4].map(|mb| {
+        let scenario = Scenario::parse(&format!(
+            "warm_up_s = {warm_up_s}
+             validators = {{ count = 16, classes = [{{ name = 'all', mbps = [10, 40] }}] }}
+             network = {{ regions = 'world' }}
+             [blocks]\n{blocks}\nby_attackers = {{ per_slot = 2, size_mb = {mb} }}\n{rest}"
+        ));
+        let outcome = run(Plan::resolve(&scenario.unwrap(), Overrides::default()).unwrap());
+        outcome.holds(&["P2a", "P2e"]).summary.p99_s.unwrap()
+    })
+}
+
 #[test]
 fn a_third_that_floods_makes_honest_blocks_half_as_slow_again_at_most() {
     for honest_mb in [0.05, SIZES_MB[0], SIZES_MB[1]] {
-        let blocks = format!("count = 8\nsize_mb = {honest_mb}\nproposers_per_slot = 6");
-        let rest = "[node]\nslot_s = 0.5\n[[adversaries]]\nwho = { count = 4 }\ndo = ['honest']";
-        let [calm_s, flooded_s] = [honest_mb, 0.4].map(|mb| {
-            let attackers = format!("by_attackers = {{ per_slot = 2, size_mb = {mb} }}");
-            // In the first 7 s after all have started, a flood delays honest blocks by about 1 s, by chance.
-            let scenario = Scenario::parse(&format!(
-                "warm_up_s = 12
-                 validators = {{ count = 16, classes = [{{ name = 'all', mbps = [10, 40] }}] }}
-                 network = {{ regions = 'world' }}
-                 [blocks]\n{blocks}\n{attackers}\n{rest}"
-            ));
-            let outcome = run(Plan::resolve(&scenario.unwrap(), Overrides::default()).unwrap());
-            outcome.holds(&["P2a", "P2e"]).summary.p99_s.unwrap()
-        });
+        let [calm_s, flooded_s] = calm_and_flooded_s(honest_mb, 12.0);
         assert!(flooded_s <= 1.5 * calm_s, "{flooded_s} s against {calm_s} s");
     }
+}
+
+/// The deadlines must hold there too, or the test fails with another message.
+#[test]
+#[should_panic(expected = "the early flood gets through")]
+fn known_issue_an_early_flood_is_held_back_too() {
+    let times = [0.05, SIZES_MB[0], SIZES_MB[1]].map(|mb| calm_and_flooded_s(mb, 6.0));
+    let is_held_back = times.iter().all(|[calm_s, flooded_s]| *flooded_s <= 1.5 * calm_s);
+    assert!(is_held_back, "the early flood gets through: {times:?}");
 }
 
 /// Before links have been measured, such blocks all count as in excess of their shares.

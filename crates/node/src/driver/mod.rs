@@ -65,6 +65,10 @@ const CHORE_INTERVAL: Duration = Duration::from_secs(1);
 /// A live block that takes longer than this from its header is logged as late.
 const DUE: Duration = Duration::from_secs(2);
 
+/// A stopping node waits this long for the first peer to answer its release, which the proposer's cap may hold back.
+/// Without that release, its successor would lose a told slot.
+const RELEASE_PATIENCE: Duration = Duration::from_secs(3);
+
 /// How often a stopping node looks whether the disk's last work is done.
 const STOP_POLL: Duration = Duration::from_millis(2);
 
@@ -133,8 +137,11 @@ impl Driver {
         }
         self.now = self.clock.now();
         turn::stop(&mut self);
-        let end = self.now.real + RECALL_PATIENCE;
-        while self.swarm().awaits_returns() && self.now.real < end {
+        let began = self.now.real;
+        let patience = |is_heard| if is_heard { RECALL_PATIENCE } else { RELEASE_PATIENCE };
+        while self.swarm().awaits_returns()
+            && self.now.real < began + patience(self.swarm().is_release_heard())
+        {
             self.transport.socket().flush(self.now.real);
             std::thread::sleep(STOP_POLL);
             self.now = self.clock.now();

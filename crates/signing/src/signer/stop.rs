@@ -58,6 +58,11 @@ impl Signer {
         !self.parting.is_empty()
     }
 
+    /// True once a peer has answered a process that stops.
+    pub fn is_release_heard(&self) -> bool {
+        self.is_release_heard
+    }
+
     /// A peer stops. If it is the last, nobody would take a later release. So this process gives its key back now, and
     /// goes on as its own heir. It keeps a slot that it can sign, since that block may be on its way.
     pub(super) fn on_recall(&mut self, now: Time, members: &Membership, peer: PeerId) {
@@ -102,10 +107,12 @@ impl Signer {
             Report::Message(peer, control) if self.linked.contains(peer) => match &**control {
                 Control::Signing { message: Signing::Release { release } } => {
                     self.witness.grantor.on_release(members, *peer, release);
-                    self.parting.remove(peer);
+                    self.is_release_heard |= self.parting.remove(peer);
                     self.save_at_stop(is_final);
                 }
-                Control::Signing { message: Signing::Kept } => _ = self.parting.remove(peer),
+                Control::Signing { message: Signing::Kept } => {
+                    self.is_release_heard |= self.parting.remove(peer)
+                }
                 _ => {}
             },
             _ => {}

@@ -8,6 +8,16 @@ use super::grants::running;
 use super::*;
 
 impl Net {
+    /// No vote names a rival, so only the grants and the evidence refuse a slot, as beside voters of the last release.
+    pub fn without_marks(mut self) -> Self {
+        self.tamper = Box::new(|_, message| {
+            if let Signing::Vote { rivals, .. } = message {
+                rivals.0.clear();
+            }
+        });
+        self
+    }
+
     /// A new host starts beside these voters, and waits out every lease.
     fn succeed(&mut self, voters: impl IntoIterator<Item = usize>) {
         self.move_key();

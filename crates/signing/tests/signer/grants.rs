@@ -118,7 +118,7 @@ fn a_told_chain_goes_on_with_three_of_four_after_all_have_crashed_or_rebooted() 
 #[test]
 fn with_told_slots_an_old_or_empty_disk_refuses_a_slot_while_a_witness_is_away() {
     for (is_restored, has_signed) in [(false, true), (true, true), (false, false)] {
-        let mut net = running();
+        let mut net = running().without_marks();
         let backup = net.nodes[0].clone();
         net.restart(0);
         net.begin(10);
@@ -135,8 +135,7 @@ fn with_told_slots_an_old_or_empty_disk_refuses_a_slot_while_a_witness_is_away()
         assert_eq!([10, 11, 12].map(|slot| net.signs(slot)), [false, false, true]);
         net.reachable = |_| true;
         net.run(13.0);
-        let signs = [10, 11, 12].map(|slot| net.signs(slot));
-        assert_eq!(signs, [false, false, true], "no witness sees what is signed in a cut");
+        assert_eq!([net.signs(10), net.signs(11)], [!has_signed, true]);
     }
 }
 

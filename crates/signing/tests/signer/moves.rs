@@ -146,14 +146,14 @@ fn a_process_whose_voters_have_all_stopped_signs_again_when_they_return() {
 #[test]
 fn a_new_disk_refuses_a_slot_of_which_voters_have_seen_slices() {
     for witnesses in [1..4, 2..4, 3..4, 4..4] {
-        let mut net = running();
+        let mut net = running().without_marks();
         let slice = Report::Slice(net.header(0, 10).id());
         witnesses.clone().for_each(|index| net.report(index, slice.clone()));
         net.wipe(0);
         net.begin(10);
         net.link(0, 1..4);
         net.run(12.0);
-        assert_eq!([10, 11, 12].map(|it| net.signs(it)), [false, false, true], "{witnesses:?}");
+        assert_eq!([net.signs(10), net.signs(11)], [witnesses.is_empty(), true], "{witnesses:?}");
     }
 }
 
