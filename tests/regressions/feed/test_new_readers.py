@@ -39,10 +39,14 @@ def catches_up_or_is_refused(node, slot):
 
 
 @pytest.mark.bug("C200")
-@pytest.mark.nightly
 @pytest.mark.seconds(90)
 @pytest.mark.parametrize(
-    ("slot_ms", "proposers", "size"), [(100, 1, 2000), (400, 4, 2000), (400, 1, 3_000_000)]
+    ("slot_ms", "proposers", "size"),
+    [
+        (100, 1, 2000),
+        pytest.param(400, 4, 2000, marks=pytest.mark.nightly),
+        pytest.param(400, 1, 3_000_000, marks=pytest.mark.nightly),
+    ],
 )
 def test_swell_follow_reads_a_healthy_node_from_its_start(
     network, trigger, slot_ms, proposers, size
@@ -97,7 +101,6 @@ def test_the_example_indexer_catches_up_with_a_healthy_node(network, trigger):
 
 
 @pytest.mark.bug("C201")
-@pytest.mark.nightly
 @pytest.mark.seconds(80)
 def test_a_new_reader_reaches_the_live_blocks_after_an_upgrade_from_format_4(
     network, trigger, format_4, swell

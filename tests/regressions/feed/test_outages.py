@@ -105,7 +105,6 @@ def test_a_raised_retention_hides_no_slot_that_expired_during_a_stop(network, tr
 
 
 @pytest.mark.bug("W231")
-@pytest.mark.nightly
 @pytest.mark.seconds(45)
 def test_an_archive_still_reports_its_outage_after_its_log_is_damaged(network, trigger):
     net = network(4, *SHORT)
@@ -186,7 +185,6 @@ def test_a_long_freeze_of_the_disk_leaves_no_silent_hole(network, trigger):
 
 
 @pytest.mark.bug("W233")
-@pytest.mark.nightly
 @pytest.mark.seconds(60)
 def test_a_false_slot_at_one_node_leaves_no_silent_hole(network, trigger):
     """It is a race, so eight followers try. In the control they are stopped for as long."""
@@ -213,7 +211,6 @@ def test_a_false_slot_at_one_node_leaves_no_silent_hole(network, trigger):
 
 
 @pytest.mark.bug("C203")
-@pytest.mark.nightly
 @pytest.mark.seconds(45)
 def test_blocks_that_were_missed_in_a_long_cut_come_in_order(network, trigger):
     """In the control the follower is stopped for as long, and not cut off."""

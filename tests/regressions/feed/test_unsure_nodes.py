@@ -17,7 +17,6 @@ def raise_the_block_limit(net):
 
 
 @pytest.mark.bug("W234")
-@pytest.mark.nightly
 @pytest.mark.seconds(50)
 def test_a_follower_that_returns_with_an_old_roster_says_what_it_has_missed(network, trigger):
     net = network(4, *SHORT)
