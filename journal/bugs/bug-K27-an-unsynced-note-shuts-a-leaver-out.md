@@ -10,4 +10,4 @@
 
 **Test.** `test_u7_a_leaver_stays_admitted_…`.
 
-**Cost.** One file of two pages, and a sync at the first start and at each change of the retention.
+**Cost.** One file of one page, and a sync at the first start and at each change of the retention.

@@ -12,7 +12,7 @@ use swell_protocol::wire::repair::Slots;
 use crate::disk::Disk;
 use crate::frame::{Note, Seal};
 
-const NOTE: Note = Note { name: "admitting", label: "admitting", copies: 2 };
+const NOTE: Note = Note { name: "admitting", label: "admitting", copies: 1 };
 
 /// Stands for the note of a directory of format 3 or 4, which may have had any retention.
 pub(crate) const UNKNOWN: Admitting =
