@@ -24,6 +24,8 @@ An emptied directory lost its slots too, although the second guard file had ever
 
 **How far ahead.** With only what can be signed now, a cut cost a host in slots of 1 s its turn after 2 s. By the clock under `peers` a claim therefore goes 2 s further; a successor waits 22 s there anyway. With etcd it does not, since each second would add to the takeover.
 
+**A waiting block is claimed before the inquiry ends.** The claim at first followed the grants. Behind a full TCP queue that round trip took 2.2 s, and `new-proposer-behind-tcp.toml` lost its block. It now adds 0.6 s there.
+
 **Slots with no named proposer are claimed too.** With that only among 17 validators, a block among 24 waited for its votes, and the simulator's test of late naming failed. It is now done at every size, at most once in 15 ms for each voter.
 
 **Voters are counted by number in a large set,** since the 30% offline may hold most of the stake. A roster of 1,000 in which four hold nearly all the stake, and only they run, must sign too. So two thirds of the stake among the 32 richest is also a quorum. These two need not meet.

@@ -1,7 +1,7 @@
 //! When the signer claims slots. [`claims`](crate::claims) has the rules.
 
 use swell_types::wire::grants::Intent;
-use swell_types::{GuardLease, GuardMode, Membership, Slot, Time};
+use swell_types::{GuardLease, GuardMode, Hindrance, Membership, Slot, Time};
 
 use super::{Signer, cx};
 use crate::Cx;
@@ -25,6 +25,16 @@ impl Signer {
         self.signed(slot).is_none() && self.will_sign(now, members, slot)
     }
 
+    /// True if a block waits only for more answers, and none so far has named another holder. Its votes then come with those
+    /// answers, and not a round trip later, which behind a full queue takes seconds.
+    fn may_soon_sign(&self, now: Time, members: &Membership, slot: Slot) -> bool {
+        self.needs_grants()
+            && self.inquiry(now).is_some_and(|it| it.has_answers())
+            && self.grants.refusals.cause() == Hindrance::Asking
+            && !self.grants.is_contested()
+            && !self.is_used(members, slot)
+    }
+
     /// Claims the turns that can be signed now, so that no block waits for the votes.
     pub(super) fn claim_turns(&mut self, now: Time, members: &Membership) {
         if !self.may_claim(now) {
@@ -43,7 +53,8 @@ impl Signer {
         if self.will_sign(now, members, slot) {
             self.claimant.last_used = self.claimant.last_used.max(Some(slot));
         }
-        if self.may_claim(now) && members.is_time_for(slot) && self.wants(now, members, slot) {
+        let is_wanted = || self.wants(now, members, slot) || self.may_soon_sign(now, members, slot);
+        if self.may_claim(now) && members.is_time_for(slot) && is_wanted() {
             self.claims.claim(cx!(self, now, members), slot);
         }
     }
