@@ -475,6 +475,11 @@ impl Jobs {
             .is_some_and(|job| !job.listers.is_empty() && job.wait != Wait::Unobtainable)
     }
 
+    /// True if readiness has stopped waiting for this root.
+    pub fn is_given_up(&self, root: Root) -> bool {
+        self.all.get(root).is_some_and(|job| job.wait == Wait::Unobtainable)
+    }
+
     pub fn unobtainable(&self) -> impl Iterator<Item = Root> {
         let arrived = self.unsynced(Wait::Unobtainable).filter(|&it| self.all.get(it).is_none());
         self.all.with(Wait::Unobtainable).chain(arrived).chain(self.untaken.iter().copied())

@@ -16,6 +16,8 @@ const CERTIFICATE_S: f64 = 5.0;
 const RECEIPTS_S: f64 = 2.0;
 /// The harness waits this long for a certificate, so it cannot judge one that is due later.
 const WAITED_S: f64 = 12.0;
+/// Repair may wait this long for a block that a peer offers and does not send.
+const GIVING_UP_S: f64 = 60.0;
 
 pub(super) fn on_time(facts: &Facts) -> Verdict {
     let mut verdict = Verdict::new("P2a", "99% of (validator, block) pairs meet the deadline");
@@ -158,7 +160,13 @@ fn may_refuse(facts: &Facts, node: usize, get: &Get, due_s: f64) -> bool {
 fn may_be_refilling(facts: &Facts, node: usize, said: &RootFacts, get: &Get) -> bool {
     let (life, gets) = (&facts.lives[node], &said.dialogues[&node].gets);
     let published_s = said.origin.as_ref().map(|origin| facts.publishes[origin.block].start_s);
+    // A run may end while the client still asks, and before repair must have given the block up.
+    let is_cut_short = facts.end_s < life.last_start_s(get.start_s) + GIVING_UP_S
+        && life.next_exit_s(get.start_s) >= facts.end_s;
     let is_answer = |later: &Get| {
+        if is_cut_short && later.start_s > get.start_s && later.end.is_none() {
+            return true;
+        }
         let end = later.end.filter(|_| later.start_s > get.start_s && !later.is_refused);
         end.is_some_and(|(end_s, _)| end_s <= life.next_exit_s(get.start_s))
     };
