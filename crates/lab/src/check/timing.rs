@@ -9,6 +9,8 @@ use crate::plan::{Behaviour, Condition, Epoch};
 const MAX_SEARCHES: usize = 256;
 /// A search goes on for this long after its last caller has gone.
 const SEARCH_LEASE_S: f64 = 2.0;
+/// A node has fetched what its disk lacks this long after it can reach its peers.
+const REFILL_S: f64 = 60.0;
 
 /// A certificate is due this long after the start of publishing...
 const CERTIFICATE_S: f64 = 5.0;
@@ -157,6 +159,7 @@ fn may_refuse(facts: &Facts, node: usize, get: &Get, due_s: f64) -> bool {
 
 /// Whether a node may say `catching_up` of a block from before its last start, which an earlier disk may have confirmed.
 /// It must have searched for the whole timeout, and a later get must have its answer from the same process.
+/// The excuse ends `REFILL_S` after the first calm spell since that start. A kept disk looks like a snapshot, so it has it too.
 fn may_be_refilling(facts: &Facts, node: usize, said: &RootFacts, get: &Get) -> bool {
     let (life, gets) = (&facts.lives[node], &said.dialogues[&node].gets);
     let published_s = said.origin.as_ref().map(|origin| facts.publishes[origin.block].start_s);
@@ -170,10 +173,14 @@ fn may_be_refilling(facts: &Facts, node: usize, said: &RootFacts, get: &Get) -> 
         let end = later.end.filter(|_| later.start_s > get.start_s && !later.is_refused);
         end.is_some_and(|(end_s, _)| end_s <= life.next_exit_s(get.start_s))
     };
+    let started_s = life.last_start_s(get.start_s);
+    let until_s = get.start_s - REFILL_S;
+    let mut seconds = (0u32..).map(|it| started_s + f64::from(it)).take_while(|&it| it <= until_s);
     get.is_catching_up
         && get.end.is_some_and(|(end_s, _)| end_s >= get.start_s + get.timeout_s - GRACE_S)
-        && published_s.is_some_and(|it| it < life.last_start_s(get.start_s))
+        && published_s.is_some_and(|it| it < started_s)
         && gets.iter().any(is_answer)
+        && seconds.all(|t_s| may_be_catching_up(facts, node, t_s - CATCH_UP_S, t_s))
 }
 
 /// Whether an upstream's lies can keep the true slot or set from a follower: by false or missing words,

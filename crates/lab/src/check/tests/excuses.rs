@@ -47,6 +47,18 @@ fn a_restart_excuses_catching_up_and_no_other_refusal() {
 }
 
 #[test]
+fn a_refill_excuses_nothing_a_minute_after_a_calm_spell() {
+    for (t_s, is_broken) in [(50.0, false), (110.0, true)] {
+        let mut script = Script::calm();
+        let (root, answer) = (script.root, script.available);
+        script.bounce(25.0, 3, DiskState::Kept).refuse_as(t_s, 3, true);
+        script.add(t_s + 5.0, 3, Event::GetStart { root, timeout_s: 4.0 });
+        script.add(t_s + 5.1, 3, Event::GetEnd { root, answer });
+        assert_eq!(script.broken().contains(&"P2b"), is_broken, "{t_s}");
+    }
+}
+
+#[test]
 fn catching_up_is_no_excuse_for_giving_up_before_the_timeout() {
     let mut script = Script::calm();
     let root = script.root;
