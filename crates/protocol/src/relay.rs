@@ -6,7 +6,7 @@
 //!
 //! Nothing is queued for a child. It gets what it lacks of each key whenever its link has room.
 //!
-//! **Invariant.** All that a relay sends to a validator is paid from the upkeep that this node's own messages leave unused,
+//! **Invariant.** All that a relay sends to a validator is paid from the followers' share of upkeep or from what is unused,
 //! and takes a small part of that link's window and of its allowance. So followers' wishes hold up no validator's message.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

@@ -9,7 +9,7 @@
 //!
 //! The more a peer has lately been sent, the more bytes each limit must have left before that peer is sent more.
 //! Greedy peers therefore share the rate among themselves, and never take the bytes that a modest one needs.
-//! A follower needs more bytes to be left than any validator does.
+//! Followers together have a small share of their own. Beyond it, they need more bytes to be left than any validator does.
 
 use std::time::Duration;
 
@@ -40,6 +40,10 @@ const MAX_LEVEL: f64 = BURST * 0.75;
 const TURN_BYTES: f64 = 1000.0;
 /// No validator's control needs more than this, so whatever needs more never holds that up.
 const SPARE_LEVEL: f64 = MAX_LEVEL + TURN_BYTES;
+/// Followers keep this share of the least rate of upkeep, or those of a proposer that is always capped would hear nothing.
+const FOLLOWERS_SHARE: f64 = 0.25;
+/// They may save up so many bytes of it, and owe as many.
+const FOLLOWERS_BURST: f64 = 3000.0;
 /// A piece beyond its allowance needs more than even the greediest peer's control.
 pub(super) const PIECE_LEVEL: f64 = (MAX_LEVEL + BURST) / 2.0;
 /// A follower's piece leaves enough for the handshake of another follower, which comes third if that has no name.
@@ -87,6 +91,8 @@ struct Prepaid {
 
 pub(super) struct Control {
     pace: Tokens,
+    /// What is left of the followers' share.
+    followers: Tokens,
     /// The bytes sent to each peer since `forgotten_at`. There is one entry for each validator at most.
     used: FxHashMap<PeerId, usize>,
     forgotten_at: Time,
@@ -105,6 +111,12 @@ impl Control {
     pub fn new(now: Time, uplink: f64) -> Self {
         Self {
             pace: Tokens::new(now, BURST, release_rate(0), BURST),
+            followers: Tokens::new(
+                now,
+                FOLLOWERS_BURST,
+                FOLLOWERS_SHARE * release_rate(0),
+                FOLLOWERS_BURST,
+            ),
             used: FxHashMap::default(),
             forgotten_at: now,
             links: FxHashMap::default(),
@@ -150,6 +162,9 @@ impl Control {
             self.paced_bytes += bytes as u64;
         }
         self.pace.take(now, bytes);
+        if FollowerId::of(peer).is_some() && self.followers.at(now) > -FOLLOWERS_BURST {
+            self.followers.take(now, bytes);
+        }
         *self.used.entry(peer).or_default() += bytes;
     }
 
@@ -194,8 +209,20 @@ pub(crate) struct ControlPacket {
 impl Egress {
     /// When a control packet may go. `is_needed` says that this node chose its peer.
     pub fn control_allowed_at(&self, now: Time, packet: &ControlPacket, is_needed: bool) -> Time {
-        let is_prepaid = self.prepaid_bytes(now, packet.peer) >= packet.bytes;
         let level = self.control.level(packet.peer, is_needed);
+        let allowed_at = self.allowed_at_level(now, packet, level);
+        if FollowerId::of(packet.peer).is_none() {
+            return allowed_at;
+        }
+        // The follower that has been sent least is first in the share too.
+        let turn = FOLLOWERS_BURST * (level - SPARE_LEVEL) / (PIECE_LEVEL - SPARE_LEVEL);
+        let in_share_at = self.allowed_at_level(now, packet, UNASKED_LEVEL);
+        allowed_at.min(in_share_at.max(self.control.followers.reaches(turn)))
+    }
+
+    /// When a control packet may go, if each limit must have so many bytes left.
+    fn allowed_at_level(&self, now: Time, packet: &ControlPacket, level: f64) -> Time {
+        let is_prepaid = self.prepaid_bytes(now, packet.peer) >= packet.bytes;
         let paced_at = if is_prepaid { Time::ZERO } else { self.control.pace.reaches(level) };
         let capped_at = self.cap.upkeep().map_or(Time::ZERO, |upkeep| {
             let subjects = self.subjects(now, packet, is_prepaid);
@@ -281,11 +308,12 @@ impl Egress {
     }
 
     /// The part of that rate which may be spent for followers on the links to validators. It is all while the limits are
-    /// full, and falls to nothing before a validator's own control would have to wait.
+    /// full, and falls to the followers' share before a validator's own control would have to wait.
     pub fn spare_rate(&self, now: Time) -> f64 {
         let pace = self.control.pace.at(now);
         let left = self.cap.upkeep().map_or(pace, |upkeep| upkeep.at(now).min(pace));
-        self.upkeep_rate() * ((left - SPARE_LEVEL) / (BURST - SPARE_LEVEL)).clamp(0.0, 1.0)
+        let spare = ((left - SPARE_LEVEL) / (BURST - SPARE_LEVEL)).clamp(0.0, 1.0);
+        (spare * self.upkeep_rate()).max(self.control.followers.rate())
     }
 }
 

@@ -657,6 +657,22 @@ fn followers_that_ask_without_end_hold_up_no_validators_control() {
     assert!(rig.egress.spare_rate(rig.world.now()) > 0.0);
     let followers = (0..100).map(|id| crate::FollowerId(id).connection());
     assert!(followers.filter(|&follower| rig.try_control(follower, false, 100)).count() > 0);
-    assert!(rig.egress.spare_rate(rig.world.now()) < 0.01 * rig.egress.upkeep_rate());
+    assert!(rig.egress.spare_rate(rig.world.now()) <= 0.25 * rig.egress.upkeep_rate());
     assert!(rig.control_at(PEER, true) <= rig.world.now());
+}
+
+#[test]
+fn a_follower_keeps_a_share_beside_a_validator_that_takes_all_it_can() {
+    let mut rig = Rig::new(RATE);
+    rig.publish(2000);
+    let (follower, mut sent) = (crate::FollowerId(0).connection(), [0, 0]);
+    for _ in 0..500 {
+        rig.wait(ms(10), true);
+        for (at, peer) in [PEER, follower].into_iter().enumerate() {
+            while rig.try_control(peer, at == 0, 100) {
+                sent[at] += 100;
+            }
+        }
+    }
+    assert!(sent[1] > 20_000 && sent[0] > 2 * sent[1], "{sent:?}");
 }

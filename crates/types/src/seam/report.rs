@@ -60,7 +60,7 @@ pub struct Links {
     pub dial_budget: usize,
     /// True while the proposer's cap leaves little room for messages.
     pub is_capped: bool,
-    /// The bytes a second of upkeep that this node's own messages leave unused. Followers' wishes may take these.
+    /// The bytes a second of upkeep that followers' wishes may take: their share, or all that this node leaves unused.
     pub spare_rate: f64,
     /// The roots that the lanes are still bringing.
     pub arriving: Vec<Root>,
