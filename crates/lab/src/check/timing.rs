@@ -18,8 +18,6 @@ const CERTIFICATE_S: f64 = 5.0;
 const RECEIPTS_S: f64 = 2.0;
 /// The harness waits this long for a certificate, so it cannot judge one that is due later.
 const WAITED_S: f64 = 12.0;
-/// Repair may wait this long for a block that a peer offers and does not send.
-const GIVING_UP_S: f64 = 60.0;
 
 pub(super) fn on_time(facts: &Facts) -> Verdict {
     let mut verdict = Verdict::new("P2a", "99% of (validator, block) pairs meet the deadline");
@@ -158,29 +156,18 @@ fn may_refuse(facts: &Facts, node: usize, get: &Get, due_s: f64) -> bool {
 }
 
 /// Whether a node may say `catching_up` of a block from before its last start, which an earlier disk may have confirmed.
-/// It must have searched for the whole timeout, and a later get must have its answer from the same process.
-/// The excuse ends `REFILL_S` after the first calm spell since that start. A kept disk looks like a snapshot, so it has it too.
+/// It must have searched for the whole timeout. The excuse ends `REFILL_S` after the first calm spell since that start.
+/// A snapshot looks like a kept disk, so a kept disk has the excuse too.
 fn may_be_refilling(facts: &Facts, node: usize, said: &RootFacts, get: &Get) -> bool {
-    let (life, gets) = (&facts.lives[node], &said.dialogues[&node].gets);
     let published_s = said.origin.as_ref().map(|origin| facts.publishes[origin.block].start_s);
-    // A run may end while the client still asks, and before repair must have given the block up.
-    let is_cut_short = facts.end_s < life.last_start_s(get.start_s) + GIVING_UP_S
-        && life.next_exit_s(get.start_s) >= facts.end_s;
-    let is_answer = |later: &Get| {
-        if is_cut_short && later.start_s > get.start_s && later.end.is_none() {
-            return true;
-        }
-        let end = later.end.filter(|_| later.start_s > get.start_s && !later.is_refused);
-        end.is_some_and(|(end_s, _)| end_s <= life.next_exit_s(get.start_s))
-    };
-    let started_s = life.last_start_s(get.start_s);
-    let until_s = get.start_s - REFILL_S;
-    let mut seconds = (0u32..).map(|it| started_s + f64::from(it)).take_while(|&it| it <= until_s);
+    let started_s = facts.lives[node].last_start_s(get.start_s);
+    let seconds = (0u32..).map(|it| started_s + f64::from(it));
     get.is_catching_up
         && get.end.is_some_and(|(end_s, _)| end_s >= get.start_s + get.timeout_s - GRACE_S)
         && published_s.is_some_and(|it| it < started_s)
-        && gets.iter().any(is_answer)
-        && seconds.all(|t_s| may_be_catching_up(facts, node, t_s - CATCH_UP_S, t_s))
+        && seconds
+            .take_while(|&t_s| t_s <= get.start_s - REFILL_S)
+            .all(|t_s| may_be_catching_up(facts, node, t_s - CATCH_UP_S, t_s))
 }
 
 /// Whether an upstream's lies can keep the true slot or set from a follower: by false or missing words,

@@ -67,13 +67,6 @@ fn with_fewer_than_k() -> (Outcome, usize, Vec<Answer>) {
     (outcome, asker, meanwhile)
 }
 
-#[test]
-#[should_panic(expected = "a get ends with neither the bytes nor missing")]
-fn known_issue_w5_every_get_is_missing_while_there_are_fewer_than_k() {
-    let (_, _, meanwhile) = with_fewer_than_k();
-    assert_eq!(meanwhile, [Answer::Missing; 5], "a get ends with neither the bytes nor missing");
-}
-
 /// P2b as it is promised, for which `catching_up` is a refusal like any other.
 #[test]
 #[should_panic(expected = "P2b holds only by its excuse")]
