@@ -56,7 +56,9 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [One record for a key](one-record-for-a-key.md): spares that wait, shared guards, clones and paused machines.
 - [Handing over a key](handing-over-a-key.md), [surveys](surveys.md), and [the counts over the cap](the-counts-over-the-cap.md).
 - [What a node knows](what-a-node-knows.md), [a proposer's word](a-proposers-word.md), and [one expiry, and accepted headers](one-expiry-and-accepted-headers.md).
-- [A drain's debts](a-drains-debts.md).
+- [A drain's debts](a-drains-debts.md), [a block's own term](owed-by-its-own-term.md), and [an archive's term](an-archives-term.md).
+- [One claim for a slot](one-claim-for-a-slot.md), [the health of a key's guards](guards-and-their-health.md), and [what they cost](what-the-claims-and-terms-cost.md).
+- ["Ask again" while refilling](ask-again-while-refilling.md), [a complete feed](a-complete-feed.md), and [followers come last](followers-come-last.md).
 - [Knowing a validator set](knowing-a-validator-set.md), and [what a chain tells a node](what-a-chain-tells-a-node.md): the set in force, cut rosters, stored sets and named proposers.
 - [Disk format 6](disk-format-6.md), [5](disk-format-5.md) and [4](disk-format-4.md), on [the log of segments](custody-on-disk.md). [Short blocks on disk](short-blocks-on-disk.md).
 - Earlier designs that those replace in part: [fetching by root](fetching-by-root.md), [clocks that leap](clocks-that-leap.md), and [comparing rosters](comparing-rosters.md).
@@ -81,6 +83,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 
 ## Speed
 
+- [Where the time goes at full size](where-the-time-goes-at-full-size.md).
 - [First light](first-light.md) and [the figures of the first release](figures-of-the-first-release.md), which later versions are measured against.
 - [Winning back what the rewrite lost](winning-back.md): probes, proofs, reordering and a standing sample.
 - [The last milliseconds](the-last-milliseconds.md) of the tightest scenario, and what fresh seeds found.

@@ -1152,3 +1152,140 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [N-narrow2: a proposer is silent after a loss](bug-N-narrow2-a-proposer-is-silent-after-a-loss.md)
 - [N-narrow3: a backlog hides mute providers](bug-N-narrow3-a-backlog-hides-mute-providers.md)
 - [N-narrow4: a returning node holds up the next block](bug-N-narrow4-a-returning-node-holds-up-the-next-block.md)
+
+## Found at `2fc3de4f`, and since
+
+- [S42: a host with one peer signs a told slot of its successor](bug-S42-a-host-with-one-peer-signs-ahead.md)
+- [S43: a host whose clock is a slot ahead signs a slot of its successor](bug-S43-a-clock-that-is-a-slot-ahead.md)
+- [S44: above 128 validators, two hosts sign once the peers have restarted](bug-S44-a-large-sets-new-host-does-not-wait.md)
+- [S45: a new disk or a spare signs a slot again after etcd is restored](bug-S45-a-restored-etcd-gives-a-slot-twice.md)
+- [S46: one lost disk frees a told slot that was signed in a cut](bug-S46-one-lost-volume-frees-a-told-slot.md)
+- [S47: a key that leaves its shared guard signs a slot that only etcd has](bug-S47-a-key-that-leaves-its-guard.md)
+- [S48: a clean move frees a slot that was signed far ahead](bug-S48-a-clean-move-frees-a-far-slot.md)
+- [S49: a second guard file that has lost its content still inherits marks](bug-S49-a-second-file-without-its-content.md)
+- [S50: a clean stop frees a slot that the second guard file has](bug-S50-a-clean-stop-frees-a-slot-of-the-second-file.md)
+- [S51: a key that moves to etcd forgets its second guard file](bug-S51-a-key-that-moves-to-etcd-forgets-its-second-file.md)
+- [S52: a member of etcd that is restored alone gives a slot twice](bug-S52-a-member-that-is-restored-alone.md)
+- [S53: a second `guard init` lowers the floor past deleted claims](bug-S53-a-second-init-lowers-the-floor.md)
+- [L73: an archive deleted the blocks whose headers it could not judge](bug-L73-an-archive-deleted-unjudged-blocks.md)
+- [L74: one start without `--keep-slots` deleted an archive](bug-L74-a-start-without-keep-slots.md)
+- [L75: a wrong clock emptied an archive, though an upstream had the right one](bug-L75-a-wrong-clock-emptied-an-archive.md)
+- [L76: an archive deleted its blocks after its upstreams had undone a false slot](bug-L76-a-false-slot-emptied-an-archive.md)
+- [L77: an archive that had missed over 64 sets deleted their blocks](bug-L77-a-stop-of-over-64-sets.md)
+- [L78: three validators with 3 of 403 stakes told an archive a false slot](bug-L78-three-small-validators-told-a-slot.md)
+- [L79: full disks made a sound node delete a set that nobody had withdrawn](bug-L79-a-full-disk-withdrew-a-set.md)
+- [L80: drains said `safe_to_wipe` without the blocks of formats 3 and 4](bug-L80-drains-without-old-blocks.md)
+- [L81: an unread segment was forgotten after 20 minutes](bug-L81-an-unread-segment-is-forgotten.md)
+- [L82: a rolling wipe lost blocks that a drain had handed over](bug-L82-a-rolling-wipe-after-a-drain.md)
+- [L83: a supply that no keeper had recorded was lost with its disk](bug-L83-a-supply-that-no-keeper-has.md)
+- [L84: a follower on a new or old disk went by the first upstream that linked](bug-L84-a-followers-first-upstream.md)
+- [L90: one flipped bit destroyed a supplied block](bug-L90-one-bit-destroys-a-supply.md)
+- [L100: one flipped bit destroyed an archived block](bug-L100-one-bit-destroyed-an-archived-block.md)
+- [K23: claims that outlast the retention filled the ledger's room](bug-K23-old-claims-filled-the-ledger.md)
+- [K24: a backup stayed `set_disputed` if a withdrawn epoch had been replaced in its slot](bug-K24-a-backup-stayed-disputed.md)
+- [K25: a follower with no chain kept a withdrawn set](bug-K25-a-follower-kept-a-withdrawn-set.md)
+- [K26: a wiped follower was ready without its supplies](bug-K26-a-wiped-followers-supplies.md)
+- [K27: a power cut shut out a leaver that owed a longer supply](bug-K27-an-unsynced-note-shuts-a-leaver-out.md)
+- [K28: after 256 sets in ten minutes, a leaver's supply was out of reach](bug-K28-many-outrun-sets.md)
+- [K30: a new disk did not ask the keepers of earlier sets](bug-K30-keepers-of-earlier-sets.md)
+- [K31: a leaver's supply from a stall was missing within its ten minutes](bug-K31-a-supply-in-a-stall.md)
+- [K32: an archive with thousands of old supplies got no new one recorded](bug-K32-an-archives-old-supplies.md)
+- [W210: a follower stayed in a false slot, and was ready with no blocks](bug-W210-ready-in-a-false-slot.md)
+- [W211: a follower was ready without a retained set, and its feed skipped that set's blocks](bug-W211-ready-without-a-retained-set.md)
+- [W212: an archive named a false proposer for a set that it had missed](bug-W212-a-false-proposer-for-a-missed-set.md)
+- [W213: `swell doctor` passed a disk that the upgrade then filled](bug-W213-the-doctor-counted-old-blocks-as-free.md)
+- [W214: a node judged past slots by a draft of their validator set](bug-W214-a-past-draft-of-a-set.md)
+- [W215: a follower with no chain judged by a withdrawn set](bug-W215-a-follower-judged-by-a-withdrawn-set.md)
+- [W216: an archive called its damaged block missing, and expired](bug-W216-an-archive-denied-a-damaged-block.md)
+- [W225: a node signs while it says that its clock is ahead](bug-W225-a-clock-that-is-ahead-signs.md)
+- [W226: a spare takes the key by a handover that it had missed](bug-W226-a-stale-handover.md)
+- [W227: a wiped node streams other bytes in a slot that it has signed](bug-W227-a-stream-opens-in-a-signed-slot.md)
+- [W228: a node whose second guard file takes no writes is ready](bug-W228-a-failed-second-file-is-healthy.md)
+- [W229: an etcd that refuses every claim is called healthy](bug-W229-a-full-etcd-is-healthy.md)
+- [W230: after a raised retention, the feed skips certified blocks in silence](bug-W230-a-raised-retention-hides-missed-slots.md)
+- [W231: a log that is made again claims slots that the node has missed](bug-W231-a-new-log-claims-missed-slots.md)
+- [W232: after a long freeze of the disk, the feed skips certified blocks in silence](bug-W232-a-frozen-disk-leaves-a-hole.md)
+- [W233: after a false slot at one node, the feed skips certified blocks in silence](bug-W233-a-false-slot-leaves-a-hole.md)
+- [W234: a node that has not caught up passes expired slots in silence](bug-W234-an-unsure-node-passes-expired-slots.md)
+- [W235: the feed passes the slots of a lacked validator set in silence](bug-W235-slots-of-a-lacked-set-are-passed.md)
+- [W236: the feed reports an outage of slots that it then gives](bug-W236-an-outage-of-retained-slots.md)
+- [W237: the feed of a validator that has left is idle for ever](bug-W237-a-leavers-feed-is-idle-for-ever.md)
+- [W238: an archive's feed loses its old blocks if the directory is away for seconds](bug-W238-an-archives-feed-loses-its-old-blocks.md)
+- [W239: `swell follow --out` empties a file after it has printed its line](bug-W239-swell-follow-empties-a-file.md)
+- [W240: the Go client says `told_proposers: false` unasked](bug-W240-the-go-client-sends-told-proposers.md)
+- [W241: a torn write of the feed's log can hide gaps and outages](bug-W241-a-torn-write-of-the-log-hides-gaps.md)
+- [W242: a node that returns while the chain replays calls deleted slots complete](bug-W242-a-replay-hides-deleted-slots.md)
+- [W243: a node that is 2 s behind its peers calls deleted slots complete](bug-W243-a-lagging-node-hides-deleted-slots.md)
+- [W250: a refilling node denied the blocks that it had confirmed](bug-W250-a-refilling-node-denies-its-blocks.md)
+- [W251: a damaged block was called missing](bug-W251-a-damaged-block-is-called-missing.md)
+- [W252: a roster that was cut after the node's own entry made it a sole validator](bug-W252-a-cut-roster-makes-a-sole-validator.md)
+- [W253: a publish that was refused with `catching_up` had no `reason`](bug-W253-a-publish-has-no-reason.md)
+- [W254: the Python client published a file without its start](bug-W254-python-repeats-half-a-file.md)
+- [W255: a stream that ended just after its slot got `already_signed`](bug-W255-a-late-stream-is-called-signed.md)
+- [W256: a node was ready while its disk refused a validator set](bug-W256-ready-while-a-set-is-refused.md)
+- [W257: a node was ready while a read hung and hid all its blocks](bug-W257-ready-while-a-read-hangs.md)
+- [W258: a node that lacked a retained set called older certificates forged](bug-W258-an-expired-certificate-is-called-forged.md)
+- [W259: on a new disk, a repeated publish gets a final refusal for a moment (open)](bug-W259-a-repeat-on-a-new-disk-is-refused.md)
+- [W260: an expired slot raises its events again if its bytes were published again (open)](bug-W260-an-expired-slot-raises-events-again.md)
+- [C160: a follower did not find an upstream that was back at its roster address](bug-C160-an-upstream-back-at-its-roster-address.md)
+- [C161: a follower never found an upstream whose first host stood by](bug-C161-an-upstream-that-had-failed-over.md)
+- [C162: a number in `other_followers` kept newcomers out of a public network](bug-C162-a-number-of-followers-ended-brief-visits.md)
+- [C163: a moved relay of the second tier is never found (open)](bug-C163-a-moved-relay-of-the-second-tier.md)
+- [C164: an address that was down at its first probes is found minutes late (open)](bug-C164-probes-back-off-for-minutes.md)
+- [C165: an archive deleted nothing beside a leaver whose chain had stopped](bug-C165-a-stopped-upstream-held-an-archive.md)
+- [C170: supplies were refused after a lowered retention](bug-C170-earlier-supplies-fill-the-room.md)
+- [C175: both hosts of a key stay spares after an upgrade from format 5](bug-C175-two-spares-after-format-5.md)
+- [C176: marks keep a key from slots that nobody has signed](bug-C176-marks-that-outlast-their-use.md)
+- [C177: with rounds, every node claims far rounds without end](bug-C177-far-rounds-are-claimed-without-end.md)
+- [C178: above 128 validators, rich ones behind NAT give no vote](bug-C178-rich-voters-behind-nat.md)
+- [C179: with etcd, a takeover misses its 5 s among ten or more validators](bug-C179-a-takeover-that-must-dial.md)
+- [C180: a member of etcd that comes back empty stops a key](bug-C180-an-empty-member-stops-a-key.md)
+- [C181: a chain's false jump raises etcd's floor for good](bug-C181-a-false-jump-raises-the-floor.md)
+- [C182: `guard init` sets the floor above a false slot](bug-C182-init-takes-a-false-claim.md)
+- [C183: a false slot from before etcd looks like a restore](bug-C183-the-audit-takes-a-false-slot.md)
+- [C184: an enrolment under a wrong clock stops the key](bug-C184-a-false-enrolment.md)
+- [C185: after a key leaves etcd, its spare takes no handover](bug-C185-no-handover-after-etcd.md)
+- [C186: the restore of etcd halts a chain with rounds](bug-C186-a-restore-halts-a-chain-with-rounds.md)
+- [C187: with a password, a running node does not take up a restored etcd](bug-C187-a-token-outlasts-a-restore.md)
+- [C188: with one name server down, etcd is never reached](bug-C188-a-slow-name-server.md)
+- [C189: an active node with a dead or frozen disk keeps etcd's lease](bug-C189-a-failed-disk-keeps-the-lease.md)
+- [C190: `guard init` cannot clear 600,000 claims](bug-C190-init-cannot-clear-many-claims.md)
+- [C191: the takeover depends on etcd's election timeout](bug-C191-a-long-lease.md)
+- [C192: only the lowest address of a sentry's name is used](bug-C192-a-sentrys-name-has-two-families.md)
+- [C193: only one address of each family in an advertised name is signed](bug-C193-an-advertised-name-has-two-links.md)
+- [C194: through etcd's gRPC proxy the guard is mostly unhealthy](bug-C194-the-grpc-proxy.md)
+- [C195: credentials that `etcdctl` accepts are refused](bug-C195-ordinary-credentials.md)
+- [C196: a spare that lacks an epoch takes its key, and stops it](bug-C196-a-spare-with-an-old-roster.md)
+- [C197: a spare takes over 3 s after a clean stop, and not at once](bug-C197-the-last-beacon-is-dropped.md)
+- [C198: a host that yields keeps its spare from a slot that it has only tried](bug-C198-a-yield-withholds-a-refused-slot.md)
+- [C200: a new reader of a fast chain is refused](bug-C200-a-new-reader-is-refused.md)
+- [C201: after an upgrade from format 4 or a false jump, a new reader crawls through deleted blocks](bug-C201-a-new-reader-crawls.md)
+- [C202: among 12 or more, a restarted validator's feed never gives the blocks of its downtime](bug-C202-missed-blocks-never-come-among-twelve.md)
+- [C203: after a long cut, most missed blocks come as gaps and then late](bug-C203-blocks-of-a-cut-come-late.md)
+- [C210: in short slots, blocks got no certificate while one validator signed no receipt](bug-C210-no-certificates-beside-a-drain.md)
+- [C211: followers on bulletins cost validators their turns](bug-C211-followers-cost-validators-their-turns.md)
+- [C212: a long log of bulletins was never passed on](bug-C212-a-long-log-is-never-passed-on.md)
+- [C213: a backlog of small blocks comes at under 100 a second (open)](bug-C213-a-backlog-of-small-blocks-is-slow.md)
+- [C214: two peers with backlogs declined each other's messages while pieces flowed](bug-C214-two-full-links-decline-each-other.md)
+- [C215: a follower that could be dialled became a relay late](bug-C215-a-reachable-follower-relays-late.md)
+- [C216: over 2,048 concurrent calls cut each other off](bug-C216-calls-cut-each-other-off.md)
+- [C217: a stream that fails while it is finished is not withdrawn (open)](bug-C217-a-failed-finish-is-not-withdrawn.md)
+- [C218: a reload during a stall of the disk dropped the new epoch](bug-C218-a-reload-in-a-stall-is-dropped.md)
+- [C219: verifying a certificate never ended while reads hung](bug-C219-verifying-waits-for-hung-reads.md)
+- [C220: a block with items is late if the chain passes three slots while it travels (open)](bug-C220-items-in-passed-slots-are-late.md)
+- [C221: the followers of a busy proposer starved](bug-C221-followers-of-a-busy-proposer-starve.md)
+- [O45: a leaver that had fetched blocks could not be drained](bug-O45-a-leaver-cannot-be-drained.md)
+- [O50: the shipped container keeps both guard files on one volume](bug-O50-both-guard-files-on-one-volume.md)
+- [O51: every hot spare raises `SwellNoBlocks`](bug-O51-a-spare-raises-no-blocks.md)
+- [O52: a stream through the manual's nginx is no stream](bug-O52-nginx-holds-a-stream-back.md)
+- [O53: the manual's restart fails for every key with a spare](bug-O53-the-restart-beside-a-spare.md)
+- [O54: `doctor` tells a follower with no chain to delete a validator set](bug-O54-doctor-at-a-trusting-follower.md)
+- [O55: a block counts as dispersed at each publish](bug-O55-dispersed-twice.md)
+- [O56: `delivery_seconds` leaves out the slowest blocks](bug-O56-the-slowest-blocks-are-not-timed.md)
+- [O57: a spare that needs its promotion says `refilling`](bug-O57-refilling-hides-the-promotion.md)
+- [O58: a client's publish ends with `wrong_time` and no cause](bug-O58-wrong-time-hides-the-cause.md)
+- [O75: a set that one node had listed was refused by another](bug-O75-a-listed-set-is-refused.md)
+- [O76: a node that was away refused the 17th set that had begun](bug-O76-seventeen-begun-sets-are-refused.md)
+- [O77: a retained block of an outrun slot cannot be published again (open)](bug-O77-an-outrun-block-cannot-be-published-again.md)
+- [O78: a command over the Unix socket failed when it was stopped and continued](bug-O78-a-paused-command-fails.md)
+- [O79: one entry's region made each change rewrite the earlier epochs](bug-O79-a-region-rewrites-the-roster.md)
