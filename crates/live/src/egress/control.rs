@@ -41,7 +41,7 @@ const TURN_BYTES: f64 = 1000.0;
 /// No validator's control needs more than this, so whatever needs more never holds that up.
 const SPARE_LEVEL: f64 = MAX_LEVEL + TURN_BYTES;
 /// Followers keep this share of the least rate of upkeep, or those of a proposer that is always capped would hear nothing.
-const FOLLOWERS_SHARE: f64 = 0.5;
+const FOLLOWERS_SHARE: f64 = 0.25;
 /// They may save up so many bytes of it, and owe as many.
 const FOLLOWERS_BURST: f64 = 3000.0;
 /// A piece beyond its allowance needs more than even the greediest peer's control.
