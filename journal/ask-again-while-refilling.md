@@ -24,5 +24,5 @@ The fourth row is for sets with three lanes or more. A refill there brings only 
 
 A simulated test required *missing* from a wiped node with no quorum, which is the bug. It now requires "ask again" at each timeout, and the block once a keeper returns.
 P2b accepts `catching_up` for a block from before the node's start, if the get searched for its whole timeout. That ends a minute after the node's first 12 calm seconds.
-The first version asked for a later answer in place of a time. Its review found that it had no bound, and five scenarios end while a node on a full link still refills.
+If the run lasts a minute beyond the start, the same process must also answer a later get. The first version asked only for that answer. Its review found that it had no bound, and five scenarios end while a node on a full link still refills.
 Those nodes said *missing* before, of blocks that their earlier disks had confirmed or that they had missed while down.

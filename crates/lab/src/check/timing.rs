@@ -157,14 +157,21 @@ fn may_refuse(facts: &Facts, node: usize, get: &Get, due_s: f64) -> bool {
 
 /// Whether a node may say `catching_up` of a block from before its last start, which an earlier disk may have confirmed.
 /// It must have searched for the whole timeout. The excuse ends `REFILL_S` after the first calm spell since that start.
+/// If the run lasts `REFILL_S` beyond that start, the same process must answer a later get.
 /// A snapshot looks like a kept disk, so a kept disk has the excuse too.
 fn may_be_refilling(facts: &Facts, node: usize, said: &RootFacts, get: &Get) -> bool {
     let published_s = said.origin.as_ref().map(|origin| facts.publishes[origin.block].start_s);
-    let started_s = facts.lives[node].last_start_s(get.start_s);
+    let (life, gets) = (&facts.lives[node], &said.dialogues[&node].gets);
+    let started_s = life.last_start_s(get.start_s);
+    let is_answer = |later: &Get| {
+        let end = later.end.filter(|_| later.start_s > get.start_s && !later.is_refused);
+        end.is_some_and(|(end_s, _)| end_s <= life.next_exit_s(get.start_s))
+    };
     let seconds = (0u32..).map(|it| started_s + f64::from(it));
     get.is_catching_up
         && get.end.is_some_and(|(end_s, _)| end_s >= get.start_s + get.timeout_s - GRACE_S)
         && published_s.is_some_and(|it| it < started_s)
+        && (facts.end_s < started_s + REFILL_S || gets.iter().any(is_answer))
         && seconds
             .take_while(|&t_s| t_s <= get.start_s - REFILL_S)
             .all(|t_s| may_be_catching_up(facts, node, t_s - CATCH_UP_S, t_s))
