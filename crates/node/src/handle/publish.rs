@@ -169,12 +169,16 @@ impl Node {
         }
     }
 
-    /// The protocol knows only that the shared guard cannot be used, and not why.
+    /// The protocol knows only that the shared guard cannot be used, and not why. That fault also goes before a lost
+    /// turn, since it will cost every later one.
     fn with_guards_fault(&self, error: Error) -> Error {
         match (&error, self.0.guards.fault()) {
-            (Error::Refused(PublishError::Hindered(Hindrance::GuardUnreachable)), Some(fault)) => {
-                Error::SharedGuard(fault.into())
-            }
+            (
+                Error::Refused(PublishError::Hindered(
+                    Hindrance::GuardUnreachable | Hindrance::TurnIsTaken,
+                )),
+                Some(fault),
+            ) => Error::SharedGuard(fault.into()),
             _ => error,
         }
     }
