@@ -11,3 +11,5 @@
 **Tests.** `a_follower_keeps_a_share_beside_a_validator_that_takes_all_it_can`, and `tests/regressions/followers/test_busy_upstream.py`.
 
 **What it cost.** Greedy followers can take up to half of a capped validator's 21 kB a second.
+
+**What is left.** The case on bulletins still fails where its ten nodes share three busy cores, with a share of a quarter or of a half. On eleven cores it passes, and there the follower stayed ready without the fix too. So only the case on tips shows the fix.

@@ -19,7 +19,6 @@ def publish_in_each_slot(net):
 
 
 @pytest.mark.bug("C210")
-@pytest.mark.nightly
 @pytest.mark.seconds(40)
 @pytest.mark.parametrize("cause", ["drain", "frozen disk"])
 def test_blocks_are_certified_while_one_of_four_signs_no_receipt(network, trigger, cause):

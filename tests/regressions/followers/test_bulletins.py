@@ -47,7 +47,6 @@ def test_followers_with_no_place_cost_the_validators_no_turn(network, trigger):
 
 
 @pytest.mark.bug("C211")
-@pytest.mark.nightly
 @pytest.mark.seconds(50)
 def test_bulletins_do_not_repeat_a_list_that_has_not_changed(network, trigger):
     """No block comes or goes. The control has the default retention, whose terms have a time."""
