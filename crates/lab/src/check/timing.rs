@@ -11,6 +11,8 @@ const MAX_SEARCHES: usize = 256;
 const SEARCH_LEASE_S: f64 = 2.0;
 /// A node has fetched what its disk lacks this long after it can reach its peers.
 const REFILL_S: f64 = 60.0;
+/// An earlier process may have confirmed a slot that begins this long after a start, since its clock may have been ahead.
+const SKEW_S: f64 = 1.0;
 
 /// A certificate is due this long after the start of publishing...
 const CERTIFICATE_S: f64 = 5.0;
@@ -170,7 +172,7 @@ fn may_be_refilling(facts: &Facts, node: usize, said: &RootFacts, get: &Get) -> 
     let seconds = (0u32..).map(|it| started_s + f64::from(it));
     get.is_catching_up
         && get.end.is_some_and(|(end_s, _)| end_s >= get.start_s + get.timeout_s - GRACE_S)
-        && published_s.is_some_and(|it| it < started_s)
+        && published_s.is_some_and(|it| it < started_s + SKEW_S)
         && (facts.end_s < started_s + REFILL_S || gets.iter().any(is_answer))
         && seconds
             .take_while(|&t_s| t_s <= get.start_s - REFILL_S)
