@@ -92,7 +92,9 @@ fn pressed<'a>(
     // Overdue old blocks take their share whatever is live. A late block that lost its place for being
     // slow beside them would be passed by every later one, and end up in their backlog.
     // One that will end up there anyway, as a liar's may, would only hold up the next.
-    let is_shared = memory.iter().any(|it| !it.is_live() && it.is_overdue());
+    // An equivocator's blocks also fill any gap, and would take the link from an honest block that is nearly in.
+    let is_shared = memory.iter().any(|it| !it.is_live() && it.is_overdue())
+        || live().any(|it| it.is_contested() && it.fetcher().is_some());
     let is_coming = |it: &Transfer| {
         let inflow = it.inflow();
         let will_end = inflow.missing <= inflow.rate * (LIVE_FOR - age(it)).as_secs_f64();
