@@ -6,7 +6,7 @@
 
 **Cause.** Nothing noted that peers had never named the sets of those slots.
 
-**Fix.** An archive records the slots whose sets peers have named, and names no proposer in any other. One that trusts its upstreams fetches the sets in between. No node names a proposer for a slot whose set it lacks.
+**Fix.** An archive records the slots whose sets peers have named, and names no proposer in any other. One that trusts its upstreams fetches the sets in between. No node names a proposer for a slot whose set it lacks. For a coming slot whose set only its peers have, it says "ask again": an empty list there broke a promise in seed 7000535.
 
 **Test.** `test_an_archive_names_no_false_proposer_for_a_set_that_it_has_missed`, `test_an_archive_fetches_an_expired_set_if_its_upstreams_are_sure_of_it`.
 

@@ -28,6 +28,10 @@ pub(super) fn slot_blocks(cx: &Cx, slot: Slot, term: Term) -> Step {
             wait_or_refuse(known, reason, term)
         }
         _ if known.is_slot_expired(slot) => Step::Reply(Reply::Expired),
+        // Peers have a coming set for this slot, so its proposers will be known once this node is given that.
+        _ if slot > known.members().slot() && known.members().is_in_unknown_set(slot) => {
+            Step::Reply(Reply::Retry(Reason::LacksSet))
+        }
         // The list would leave out a block that this node has, and that only the slot's set can judge.
         _ if known.may_lack_set(slot) && known.custody.custodian().has_unaccepted_block(slot) => {
             Step::Reply(Reply::Retry(Reason::LacksSet))
