@@ -1155,6 +1155,8 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 
 ## Found at `2fc3de4f`, and since
 
+- [M7: after a joint wipe, news of a lone holder's block can take 15 s to spread](bug-M7-news-of-a-lone-holder-spreads-slowly.md)
+- [M80: an honest block lost its reserve to an equivocator's blocks](bug-M80-a-late-block-beside-contested-ones.md)
 - [S42: a host with one peer signs a told slot of its successor](bug-S42-a-host-with-one-peer-signs-ahead.md)
 - [S43: a host whose clock is a slot ahead signs a slot of its successor](bug-S43-a-clock-that-is-a-slot-ahead.md)
 - [S44: above 128 validators, two hosts sign once the peers have restarted](bug-S44-a-large-sets-new-host-does-not-wait.md)
@@ -1233,6 +1235,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [C163: a moved relay of the second tier is never found (open)](bug-C163-a-moved-relay-of-the-second-tier.md)
 - [C164: an address that was down at its first probes is found minutes late (open)](bug-C164-probes-back-off-for-minutes.md)
 - [C165: an archive deleted nothing beside a leaver whose chain had stopped](bug-C165-a-stopped-upstream-held-an-archive.md)
+- [C166: an emptied node never called a withheld block missing](bug-C166-a-withheld-block-got-no-answer-after-a-refill.md)
 - [C170: supplies were refused after a lowered retention](bug-C170-earlier-supplies-fill-the-room.md)
 - [C175: both hosts of a key stay spares after an upgrade from format 5](bug-C175-two-spares-after-format-5.md)
 - [C176: marks keep a key from slots that nobody has signed](bug-C176-marks-that-outlast-their-use.md)
@@ -1258,10 +1261,13 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [C196: a spare that lacks an epoch takes its key, and stops it](bug-C196-a-spare-with-an-old-roster.md)
 - [C197: a spare takes over 3 s after a clean stop, and not at once](bug-C197-the-last-beacon-is-dropped.md)
 - [C198: a host that yields keeps its spare from a slot that it has only tried](bug-C198-a-yield-withholds-a-refused-slot.md)
+- [C199: beside a colluding third, a slow proposer relays and does not send its own block](bug-C199-a-slow-proposer-only-relays.md)
 - [C200: a new reader of a fast chain is refused](bug-C200-a-new-reader-is-refused.md)
 - [C201: after an upgrade from format 4 or a false jump, a new reader crawls through deleted blocks](bug-C201-a-new-reader-crawls.md)
 - [C202: among 12 or more, a restarted validator's feed never gives the blocks of its downtime](bug-C202-missed-blocks-never-come-among-twelve.md)
 - [C203: after a long cut, most missed blocks come as gaps and then late](bug-C203-blocks-of-a-cut-come-late.md)
+- [C204: blocks beside TCP uploads miss their target on the scenario's own seed](bug-C204-uploads-beside-blocks-on-its-own-seed.md)
+- [C205: behind withholding providers, one slow validator can be late for a third of the blocks](bug-C205-a-slow-validator-behind-withholders.md)
 - [C210: in short slots, blocks got no certificate while one validator signed no receipt](bug-C210-no-certificates-beside-a-drain.md)
 - [C211: followers on bulletins cost validators their turns](bug-C211-followers-cost-validators-their-turns.md)
 - [C212: a long log of bulletins was never passed on](bug-C212-a-long-log-is-never-passed-on.md)
@@ -1289,3 +1295,4 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [O77: a retained block of an outrun slot cannot be published again (open)](bug-O77-an-outrun-block-cannot-be-published-again.md)
 - [O78: a command over the Unix socket failed when it was stopped and continued](bug-O78-a-paused-command-fails.md)
 - [O79: one entry's region made each change rewrite the earlier epochs](bug-O79-a-region-rewrites-the-roster.md)
+- [Two scenarios that fail since the claims](bug-two-scenarios-that-the-claims-drew-anew.md)
