@@ -10,4 +10,4 @@
 
 **Is it a regression?** On this seed, yes: before the claims, 133 had acknowledged by then. On seeds 1, 2 and 3 the present build has 133 too, as release 0.2.0 has on seeds 1 and 2. So it may be a rare draw, or a rare effect of the claims.
 
-**Test.** That scenario is expected to fail. `attacks/a-lone-asker-among-leeches.toml` is the same on seed 1, and must break nothing.
+**Test.** That scenario is expected to fail. `attacks/a-lone-asker-among-leeches.toml` has that attack on seed 2, and must break nothing.
