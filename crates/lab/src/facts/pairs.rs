@@ -113,12 +113,13 @@ impl Facts<'_> {
             && self.owed_from_s(validator, block) <= start_s
     }
 
-    /// True if a block is unsigned because its proposer kept saying `catching_up`.
+    /// True if a block is unsigned because its proposer kept saying `catching_up`, or said at once that the turn was lost.
     fn is_given_up(&self, block: usize) -> bool {
         let publish = &self.publishes[block];
         let end_s = self.plan.slot_start(self.plan.blocks[block].slot + 1).as_secs_f64();
         let until_s = end_s.min(publish.start_s + GIVEN_UP_S);
-        publish.root.is_none() && publish.refused_s.is_some_and(|t_s| t_s >= until_s)
+        let is_taken = publish.error == Some(swell_protocol::Hindrance::TurnIsTaken.to_string());
+        publish.root.is_none() && (is_taken || publish.refused_s.is_some_and(|t_s| t_s >= until_s))
     }
 
     /// True if the signing rule makes a block's proposer give up its slot. By the clock, its earlier process could
