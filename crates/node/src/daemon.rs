@@ -232,10 +232,13 @@ fn raise_descriptor_limit(wanted: u64) {
 /// Takes no more blocks to publish, and waits until none of those that it has published or pinned needs it.
 async fn finish_publishing(node: &Node) {
     node.0.is_stopping.store(true, Ordering::SeqCst);
+    // The wait for an answer to the release shares this time, or the watchdog would cut the stop short.
+    let stop_by = Some(Instant::now() + DRAIN.0);
     let is_needed = async || {
         // The protocol knows of a block by the time that its call ends.
         let is_publishing = Arc::strong_count(&node.0.publishes) > 1;
         let is_needed = node.ask(move |driver| {
+            driver.stop_by = stop_by;
             is_publishing || driver.swarm().is_needed() || driver.swarm().has_unrecorded_pins()
         });
         is_needed.await.unwrap_or(false)

@@ -169,6 +169,7 @@ impl Builder {
             chain_slot: given_slot,
             recalled_proposers,
             failed_drain_marks: 0,
+            stop_by: None,
             now,
             next_chores: now.real,
             preparation,

@@ -98,6 +98,8 @@ pub struct Driver {
     pub recalled_proposers: Vec<(Slot, PublicKey)>,
     /// How often the disk has refused the drain mark.
     pub failed_drain_marks: u64,
+    /// When the process has spent the time that its stop may wait for peers, if it has such a limit.
+    pub stop_by: Option<Instant>,
     /// In real time.
     pub tick: Duration,
     pub now: Now,
@@ -138,7 +140,9 @@ impl Driver {
         self.now = self.clock.now();
         turn::stop(&mut self);
         let began = self.now.real;
-        let patience = |is_heard| if is_heard { RECALL_PATIENCE } else { RELEASE_PATIENCE };
+        let left = self.stop_by.map_or(RELEASE_PATIENCE, |it| it.saturating_duration_since(began));
+        let for_release = left.clamp(RECALL_PATIENCE, RELEASE_PATIENCE);
+        let patience = |is_heard| if is_heard { RECALL_PATIENCE } else { for_release };
         while self.swarm().awaits_returns()
             && self.now.real < began + patience(self.swarm().is_release_heard())
         {
