@@ -15,4 +15,4 @@
 
 **Fix.** None was tried. The scenario keeps its seed and limits, and is expected to break `Load`.
 
-**Cost.** It no longer catches a change that makes these times worse, unless that breaks another check.
+**Cost.** The limits are now required of a copy on seed 1, which meets them with and without the claims.

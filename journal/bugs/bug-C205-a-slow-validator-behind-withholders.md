@@ -15,6 +15,6 @@
 
 **Fix.** None was tried. The test keeps its seed and limits, and is expected to fail.
 
-**Test.** `known_issue_a_node_whose_providers_mostly_withhold_does_not_take_that_for_a_backlog`.
+**Test.** `known_issue_a_slow_validator_behind_withholders_is_late`, which requires every check but P2a.
 
-**Cost.** While it is expected to fail, it does not guard the fix of [N-narrow3](bug-N-narrow3-a-backlog-hides-mute-providers.md).
+**Cost.** The fix of [N-narrow3](bug-N-narrow3-a-backlog-hides-mute-providers.md) is now guarded by the same run on seed 2. That seed has not been seen to fail without the fix.

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use swell_lab::check::check;
+use swell_lab::check::{Status, check};
 use swell_lab::history::Event;
 use swell_lab::plan::{Overrides, Plan};
 use swell_lab::scenario::Scenario;
@@ -98,12 +98,8 @@ fn under_load(rest: &str) -> Outcome {
     run(Plan::resolve(&Scenario::parse(&text).unwrap(), Overrides::default()).unwrap())
 }
 
-#[test]
-#[ignore = "long: .ci/run runs it"]
-#[should_panic(expected = "a promise was broken")]
-fn known_issue_a_node_whose_providers_mostly_withhold_does_not_take_that_for_a_backlog() {
-    let outcome = under_load(
-        "tail_s = 12
+fn behind_withholders(seed: u64) -> Outcome {
+    let rest = "tail_s = 12
          node.slot_s = 0.15
          blocks = { count = 45, size_mb = 0.125 }
          adversaries = [{ who.class = 'bad', tactics = [{ do = 'withhold' }, { do = 'false-load' }] }]
@@ -112,10 +108,28 @@ fn known_issue_a_node_whose_providers_mostly_withhold_does_not_take_that_for_a_b
              { name = 'bad', share = 0.333, mbps = 100 },
              { name = 'slow', share = 0.25, mbps = 10 },
              { name = 'rest', mbps = [10, 50] },
-         ]",
-    );
+         ]";
+    let text = format!("seed = {seed}\nwarm_up_s = 15\nnetwork.regions = 'world'\n{rest}");
+    run(Plan::resolve(&Scenario::parse(&text).unwrap(), Overrides::default()).unwrap())
+}
+
+#[test]
+#[ignore = "long: .ci/run runs it"]
+fn a_node_whose_providers_mostly_withhold_does_not_take_that_for_a_backlog() {
+    let outcome = behind_withholders(2);
     let slowest_s = slowest_s(&outcome.holds(&["P2a"]), |block| block >= 15);
     assert!(slowest_s < 2.0, "{slowest_s} s");
+}
+
+#[test]
+#[ignore = "long: .ci/run runs it"]
+#[should_panic(expected = "a slow validator is late")]
+fn known_issue_a_slow_validator_behind_withholders_is_late() {
+    let outcome = behind_withholders(1);
+    let broken = outcome.verdicts.predicates.iter().filter(|it| it.status() == Status::Broken);
+    assert_eq!(broken.filter(|it| it.id != "P2a").count(), 0, "{}", outcome.verdicts);
+    assert_eq!(outcome.summary.undelivered, 0);
+    assert!(!outcome.verdicts.broken(), "a slow validator is late");
 }
 
 #[test]
