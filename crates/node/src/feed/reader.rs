@@ -121,6 +121,12 @@ impl Node {
         self.0.store.upgrade().is_some_and(|store| store.has_deleted_block(block))
     }
 
+    /// True if the whole disk has been read, and has too few of a root's chunks.
+    fn has_lost(&self, root: Root) -> bool {
+        let store = self.0.store.upgrade();
+        store.is_some_and(|store| !store.has_unread() && !store.is_whole(root))
+    }
+
     /// The item for an entry. A block that the disk has lost is waited for, since custody fetches it again. It is a gap
     /// once the node has been ready for [`PATIENCE`], and has not found it.
     async fn item_of(
@@ -179,6 +185,12 @@ impl Node {
                 // A node never calls a block *missing* that it has confirmed, and goes on seeking it.
                 Ok(Outcome::Missing) | Err(Error::CatchingUp(Reason::Refilling))
                     if unready_at.elapsed() >= PATIENCE =>
+                {
+                    return gap(block, GapReason::Lost);
+                }
+                // An archive says this of a lost block for its whole term. A read that fails may yet succeed.
+                Err(Error::Unreadable)
+                    if unready_at.elapsed() >= PATIENCE && self.has_lost(root) =>
                 {
                     return gap(block, GapReason::Lost);
                 }
