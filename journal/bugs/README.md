@@ -1165,6 +1165,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [S47: a key that leaves its shared guard signs a slot that only etcd has](bug-S47-a-key-that-leaves-its-guard.md)
 - [S48: a clean move frees a slot that was signed far ahead](bug-S48-a-clean-move-frees-a-far-slot.md)
 - [S49: a second guard file that has lost its content still inherits marks](bug-S49-a-second-file-without-its-content.md)
+- [S70: a release leaves out a signed slot](bug-S70-a-release-leaves-out-a-signed-slot.md)
 - [S50: a clean stop frees a slot that the second guard file has](bug-S50-a-clean-stop-frees-a-slot-of-the-second-file.md)
 - [S51: a key that moves to etcd forgets its second guard file](bug-S51-a-key-that-moves-to-etcd-forgets-its-second-file.md)
 - [S52: a member of etcd that is restored alone gives a slot twice](bug-S52-a-member-that-is-restored-alone.md)

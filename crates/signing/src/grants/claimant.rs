@@ -35,6 +35,8 @@ pub(crate) struct Claimant {
     first_held_in: Option<Slot>,
     /// The last slot that this process or an ancestor has begun to sign.
     pub last_used: Option<Slot>,
+    /// No later round has been begun, but for a height's first. Of its ancestors a process knows only the last slot.
+    pub last_round: Option<Slot>,
     /// The two ends of each peer's latest link.
     pub paths: BTreeMap<PeerId, Path>,
     /// True while this process has a quorum's grants, or hears its twin stand by.
@@ -60,6 +62,7 @@ impl Claimant {
             unused: Vec::new(),
             first_held_in: None,
             last_used: config.last_used(),
+            last_round: config.last_used(),
             paths: BTreeMap::new(),
             is_unopposed: false,
             has_claimed: false,
@@ -199,8 +202,16 @@ impl Claimant {
     /// The past of the next process, if this one stops now.
     pub fn legacy(&self, members: &Membership) -> Past {
         let own = [self.holder.process].into_iter().chain(self.lineage.stopped());
-        let released = own.chain(self.past.released.0.iter().copied()).take(MAX_RELEASED);
-        let mut taken = taken::union(self.past.taken, taken::signed(self.last_used, members));
+        // A signed slot that seems false is left out, with all that it hides, though this process's own slot may be the wrong
+        // one. Such a past accounts for no process, so their marks and the voters' guesses stand.
+        let is_whole =
+            !self.last_used.is_some_and(|it| is_false(it, taken::present(members), members));
+        // Nor does a block for a later height show which rounds of this one were signed.
+        let signed = taken::signed(self.last_used, members);
+        let is_whole = is_whole && self.last_round.min(self.last_used) <= signed.until;
+        let count = if is_whole { MAX_RELEASED } else { 0 };
+        let released = own.chain(self.past.released.0.iter().copied()).take(count);
+        let mut taken = taken::union(self.past.taken, signed);
         let unused = self.unused.iter().map(|it| it.end.saturating_sub(1));
         let unused = unused.filter(|&it| !is_false(it, taken::present(members), members));
         taken.until = taken.until.max(unused.max());

@@ -52,6 +52,8 @@ impl Signer {
     pub fn on_publishing(&mut self, now: Time, members: &Membership, slot: Slot) {
         if self.will_sign(now, members, slot) {
             self.claimant.last_used = self.claimant.last_used.max(Some(slot));
+            let round = Some(slot).filter(|&it| it != members.calendar().before(it, 0));
+            self.claimant.last_round = self.claimant.last_round.max(round);
         }
         let is_wanted = || self.wants(now, members, slot) || self.may_soon_sign(now, members, slot);
         if self.may_claim(now) && members.is_time_for(slot) && is_wanted() {
