@@ -45,6 +45,7 @@ Its checker lets an outage stand for a block only if the block has expired, and 
 | 16 | 6 s, by the clock | 1 | 98 | 204 | 0 |
 
 In each round, a validator and a follower were away for longer than the retention, while others were killed, wiped, frozen, paused and cut off.
+These runs had early builds of the change. A later test found two holes that they had not, at [a lagging node](bugs/bug-W243-a-lagging-node-hides-deleted-slots.md) and [in a replay](bugs/bug-W242-a-replay-hides-deleted-slots.md), and [one is open](bugs/bug-W244-a-long-replay-hides-deleted-slots.md).
 
 **What failed.**
 
