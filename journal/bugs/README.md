@@ -1200,6 +1200,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [W214: a node judged past slots by a draft of their validator set](bug-W214-a-past-draft-of-a-set.md)
 - [W215: a follower with no chain judged by a withdrawn set](bug-W215-a-follower-judged-by-a-withdrawn-set.md)
 - [W216: an archive called its damaged block missing, and expired](bug-W216-an-archive-denied-a-damaged-block.md)
+- [W217: an archive denies a block that damage has taken whole (open)](bug-W217-an-archive-denies-a-block-that-is-lost-whole.md)
 - [W225: a node signs while it says that its clock is ahead](bug-W225-a-clock-that-is-ahead-signs.md)
 - [W226: a spare takes the key by a handover that it had missed](bug-W226-a-stale-handover.md)
 - [W227: a wiped node streams other bytes in a slot that it has signed](bug-W227-a-stream-opens-in-a-signed-slot.md)

@@ -1,0 +1,37 @@
+"""An archive denies no block of its term that its disk has lost."""
+
+import os
+
+import pytest
+
+from regressions.feed.test_outages import follow, has_line
+from regressions.followers.archives import ARCHIVE
+from regressions.steps import DENIALS, by_clock
+from rig import block, happens, until
+
+
+@pytest.mark.open
+@pytest.mark.bug("W217")
+@pytest.mark.nightly
+@pytest.mark.seconds(25)
+def test_an_archive_denies_no_small_block_that_damage_has_taken_whole(network, trigger):
+    """Eight pages are damaged, and in the control one. The feed's log still names each block."""
+    net = network(4, *by_clock(100, 100), "--schedule", 0)
+    archive = net.add_follower(net[:2])
+    archive.flags += ARCHIVE
+    net.up(nodes=net.nodes)
+    blocks = {}
+    for _ in range(20):
+        slot = net.next_turn(net[0])
+        blocks[slot] = net[0].publish(slot, block(2000))
+    until(lambda: not any(node.disk.segments() for node in net), 60, "validators keep the blocks")
+    archive.stop()
+    name, length = max(archive.disk.segments().items(), key=lambda it: it[1])
+    pages = 8 if trigger else 1
+    with open(archive.disk.damage(pages=pages) / name, "r+b") as file:
+        os.pwrite(file.fileno(), bytes(4096 * pages), length // 8192 * 4096)
+    lines = follow(archive.start().wait_ready())
+    happens(lambda: all(has_line(lines, it) for it in blocks), 20)
+    said = [archive.fetch(root, 200, slot=slot).error for slot, root in blocks.items()]
+    said += [it["reason"] for it in lines if it["type"] == "gap"]
+    assert not [it for it in said if it in DENIALS]
