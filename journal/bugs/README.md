@@ -1165,11 +1165,11 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [S47: a key that leaves its shared guard signs a slot that only etcd has](bug-S47-a-key-that-leaves-its-guard.md)
 - [S48: a clean move frees a slot that was signed far ahead](bug-S48-a-clean-move-frees-a-far-slot.md)
 - [S49: a second guard file that has lost its content still inherits marks](bug-S49-a-second-file-without-its-content.md)
-- [S70: a release leaves out a signed slot](bug-S70-a-release-leaves-out-a-signed-slot.md)
 - [S50: a clean stop frees a slot that the second guard file has](bug-S50-a-clean-stop-frees-a-slot-of-the-second-file.md)
 - [S51: a key that moves to etcd forgets its second guard file](bug-S51-a-key-that-moves-to-etcd-forgets-its-second-file.md)
 - [S52: a member of etcd that is restored alone gives a slot twice](bug-S52-a-member-that-is-restored-alone.md)
 - [S53: a second `guard init` lowers the floor past deleted claims](bug-S53-a-second-init-lowers-the-floor.md)
+- [S70: a release leaves out a signed slot](bug-S70-a-release-leaves-out-a-signed-slot.md)
 - [L73: an archive deleted the blocks whose headers it could not judge](bug-L73-an-archive-deleted-unjudged-blocks.md)
 - [L74: one start without `--keep-slots` deleted an archive](bug-L74-a-start-without-keep-slots.md)
 - [L75: a wrong clock emptied an archive, though an upstream had the right one](bug-L75-a-wrong-clock-emptied-an-archive.md)
@@ -1193,6 +1193,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [K30: a new disk did not ask the keepers of earlier sets](bug-K30-keepers-of-earlier-sets.md)
 - [K31: a leaver's supply from a stall was missing within its ten minutes](bug-K31-a-supply-in-a-stall.md)
 - [K32: an archive with thousands of old supplies got no new one recorded](bug-K32-an-archives-old-supplies.md)
+- [K33: a follower's supply under a wrong clock is not recorded (open)](bug-K33-a-supply-under-a-wrong-clock.md)
 - [W210: a follower stayed in a false slot, and was ready with no blocks](bug-W210-ready-in-a-false-slot.md)
 - [W211: a follower was ready without a retained set, and its feed skipped that set's blocks](bug-W211-ready-without-a-retained-set.md)
 - [W212: an archive named a false proposer for a set that it had missed](bug-W212-a-false-proposer-for-a-missed-set.md)
@@ -1200,7 +1201,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [W214: a node judged past slots by a draft of their validator set](bug-W214-a-past-draft-of-a-set.md)
 - [W215: a follower with no chain judged by a withdrawn set](bug-W215-a-follower-judged-by-a-withdrawn-set.md)
 - [W216: an archive called its damaged block missing, and expired](bug-W216-an-archive-denied-a-damaged-block.md)
-- [W217: an archive denies a block that damage has taken whole (open)](bug-W217-an-archive-denies-a-block-that-is-lost-whole.md)
+- [W217: an archive denies a block that damage has taken whole](bug-W217-an-archive-denies-a-block-that-is-lost-whole.md)
 - [W225: a node signs while it says that its clock is ahead](bug-W225-a-clock-that-is-ahead-signs.md)
 - [W226: a spare takes the key by a handover that it had missed](bug-W226-a-stale-handover.md)
 - [W227: a wiped node streams other bytes in a slot that it has signed](bug-W227-a-stream-opens-in-a-signed-slot.md)
@@ -1220,6 +1221,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [W241: a torn write of the feed's log can hide gaps and outages](bug-W241-a-torn-write-of-the-log-hides-gaps.md)
 - [W242: a node that returns while the chain replays calls deleted slots complete](bug-W242-a-replay-hides-deleted-slots.md)
 - [W243: a node that is 2 s behind its peers calls deleted slots complete](bug-W243-a-lagging-node-hides-deleted-slots.md)
+- [W244: a follower that returns during a long replay calls deleted slots complete](bug-W244-a-long-replay-hides-deleted-slots.md)
 - [W250: a refilling node denied the blocks that it had confirmed](bug-W250-a-refilling-node-denies-its-blocks.md)
 - [W251: a damaged block was called missing](bug-W251-a-damaged-block-is-called-missing.md)
 - [W252: a roster that was cut after the node's own entry made it a sole validator](bug-W252-a-cut-roster-makes-a-sole-validator.md)
@@ -1270,6 +1272,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [C203: after a long cut, most missed blocks come as gaps and then late](bug-C203-blocks-of-a-cut-come-late.md)
 - [C204: blocks beside TCP uploads miss their target on the scenario's own seed](bug-C204-uploads-beside-blocks-on-its-own-seed.md)
 - [C205: behind withholding providers, one slow validator can be late for a third of the blocks](bug-C205-a-slow-validator-behind-withholders.md)
+- [C206: an archive's feed stops for good at a block that it cannot mend](bug-C206-an-archives-feed-stops-at-a-lost-block.md)
 - [C210: in short slots, blocks got no certificate while one validator signed no receipt](bug-C210-no-certificates-beside-a-drain.md)
 - [C211: followers on bulletins cost validators their turns](bug-C211-followers-cost-validators-their-turns.md)
 - [C212: a long log of bulletins was never passed on](bug-C212-a-long-log-is-never-passed-on.md)
@@ -1292,6 +1295,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [O56: `delivery_seconds` leaves out the slowest blocks](bug-O56-the-slowest-blocks-are-not-timed.md)
 - [O57: a spare that needs its promotion says `refilling`](bug-O57-refilling-hides-the-promotion.md)
 - [O58: a client's publish ends with `wrong_time` and no cause](bug-O58-wrong-time-hides-the-cause.md)
+- [O59: a cut-off proposer's stop runs into the watchdog](bug-O59-a-stop-runs-into-the-watchdog.md)
 - [O75: a set that one node had listed was refused by another](bug-O75-a-listed-set-is-refused.md)
 - [O76: a node that was away refused the 17th set that had begun](bug-O76-seventeen-begun-sets-are-refused.md)
 - [O77: a retained block of an outrun slot cannot be published again (open)](bug-O77-an-outrun-block-cannot-be-published-again.md)
