@@ -1285,6 +1285,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [C219: verifying a certificate never ended while reads hung](bug-C219-verifying-waits-for-hung-reads.md)
 - [C220: a block with items is late if the chain passes three slots while it travels (open)](bug-C220-items-in-passed-slots-are-late.md)
 - [C221: the followers of a busy proposer starved](bug-C221-followers-of-a-busy-proposer-starve.md)
+- [C222: a dead proposer costs a few validators over 200 links (open)](bug-C222-a-dead-proposer-costs-more-links.md)
 - [O45: a leaver that had fetched blocks could not be drained](bug-O45-a-leaver-cannot-be-drained.md)
 - [O50: the shipped container keeps both guard files on one volume](bug-O50-both-guard-files-on-one-volume.md)
 - [O51: every hot spare raises `SwellNoBlocks`](bug-O51-a-spare-raises-no-blocks.md)
