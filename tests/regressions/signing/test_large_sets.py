@@ -16,6 +16,8 @@ def race_a_new_host(first, seconds):
     """The first host loses its network, and the key starts on a new host with an empty disk."""
     time.sleep(25)
     require(signs_soon(first, 20), "validator 0 no longer signs")
+    # That slot is used up, and the next may be further off than the wait below.
+    first.network.wait_for_slot(first.network.slot() + 1)
     first.network.links.cut([first])
     # A start can outlast the slots that the first host has claimed.
     require(signs_soon(first, 3), "the first host signs nothing in the cut")
