@@ -65,6 +65,8 @@ pub enum Action {
     },
     /// Lose this share of what the node sends.
     SetSentLoss(f64),
+    /// Give the node this multiple of the cores that it began with.
+    SetCores(f64),
     /// Multiply what the node believes of its link.
     Falsify {
         /// The uplink's factor.
@@ -166,6 +168,8 @@ pub struct Condition {
     pub link: Link,
     /// The share of what it sends that is lost on the way, on top of the usual loss.
     pub sent_loss: f64,
+    /// The multiple that it has of the cores that it began with.
+    pub cores: f64,
     /// How far ahead its clock is.
     pub clock_ahead_ms: i64,
     /// The last slot that its chain has begun, where the chain drives the slots.
@@ -186,6 +190,7 @@ impl Condition {
             partition: None,
             link,
             sent_loss: 0.0,
+            cores: 1.0,
             clock_ahead_ms: 0,
             chain_slot: 0,
             lagging: false,
@@ -208,6 +213,7 @@ impl Condition {
             Action::SetLink(link) => self.link = link,
             Action::ScaleLink { up, down } => self.link = self.link.scaled_each(up, down),
             Action::SetSentLoss(share) => self.sent_loss = share,
+            Action::SetCores(factor) => self.cores = factor,
             Action::SetClockSkew { ahead_ms } => self.clock_ahead_ms = ahead_ms,
             Action::SetDiskFault(fault) => self.disk_fault = fault,
             Action::BeginSlot(slot) => self.chain_slot = slot,

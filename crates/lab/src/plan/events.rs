@@ -264,6 +264,7 @@ impl<'a> Resolver<'a> {
             }
             Effect::RedrawLink(most) => Action::SetLink(self.redraw(link, most, plan)),
             Effect::LoseSent(share) => Action::SetSentLoss(share),
+            Effect::Cores(factor) => Action::SetCores(factor),
             Effect::FalsifyUplink(by) => {
                 Action::Falsify { up: by.log_uniform(&mut self.rng), down: 1.0 }
             }
@@ -411,6 +412,7 @@ fn undo(event: &Event, link: Link) -> Option<Action> {
         // What undoes these depends on what was drawn.
         ScaleUplink(_) | ScaleDownlink(_) | ShiftLink(_) => None,
         LoseSent(_) => Some(Action::SetSentLoss(0.0)),
+        Cores(_) => Some(Action::SetCores(1.0)),
         ClockSkewS(_) => Some(Action::SetClockSkew { ahead_ms: 0 }),
         SlowDiskMs(_) | FullDisk | FailedSync => Some(Action::SetDiskFault(None)),
         Lag => Some(Action::CatchUp),

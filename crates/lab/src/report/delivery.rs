@@ -242,6 +242,7 @@ fn fault_name(action: Action) -> Option<&'static str> {
         Action::Heal => "heal",
         Action::SetLink(_) | Action::ScaleLink { .. } => "link speed",
         Action::SetSentLoss(_) => "loss",
+        Action::SetCores(_) => "cores",
         Action::Falsify { .. } => "false estimate",
         Action::SetClockSkew { .. } => "clock skew",
         Action::SetDiskFault(Some(DiskFault::Slow(_))) => "slow disk",

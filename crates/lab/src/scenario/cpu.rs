@@ -16,10 +16,25 @@ pub struct Cpu {
     pub datagram_us: f64,
     /// For coding a block, saving it and handing it to the client, on other threads.
     pub block_ms_per_mb: f64,
+    /// For each message in a datagram, at its sender and again at its receiver.
+    pub message_us: f64,
+    /// For each new link, at each of its ends.
+    pub handshake_us: f64,
+    /// For each second of an open link, since ticks and housekeeping walk over all links.
+    pub link_us_per_s: f64,
 }
 
 impl Default for Cpu {
     fn default() -> Self {
-        Self { cores: 4.0, wake_us: 100.0, send_us: 30.0, datagram_us: 5.0, block_ms_per_mb: 6.0 }
+        Self {
+            cores: 4.0,
+            wake_us: 100.0,
+            send_us: 30.0,
+            datagram_us: 5.0,
+            block_ms_per_mb: 6.0,
+            message_us: 3.0,
+            handshake_us: 500.0,
+            link_us_per_s: 50.0,
+        }
     }
 }

@@ -120,6 +120,8 @@ pub enum Effect {
     RedrawLink(f64),
     /// Loses this share of the packets that the node sends, at random, after they have left its uplink.
     LoseSent(f64),
+    /// Sets the node's cores to this multiple of `node.cpu.cores`, as when its host is busy with other work.
+    Cores(f64),
     /// Multiplies what the node believes of its uplink. A range is drawn from on a logarithmic scale.
     FalsifyUplink(Amount),
     /// The same for its downlink.

@@ -94,6 +94,12 @@ impl Scenario {
             within("node.cpu.send_us", cpu.send_us, PRICE)?;
             within("node.cpu.datagram_us", cpu.datagram_us, PRICE)?;
             within("node.cpu.block_ms_per_mb", cpu.block_ms_per_mb, PRICE)?;
+            within("node.cpu.message_us", cpu.message_us, PRICE)?;
+            within("node.cpu.handshake_us", cpu.handshake_us, PRICE)?;
+            within("node.cpu.link_us_per_s", cpu.link_us_per_s, PRICE)?;
+        } else {
+            let has_cores = self.events.iter().any(|it| matches!(it.effect, Effect::Cores(_)));
+            require("node.cpu", !has_cores, "is needed for the event `cores`")?;
         }
         within("expect.deadline_s", self.expect.deadline_s, SECONDS)?;
         within("expect.later.deadline_s", self.expect.later.map(|l| l.deadline_s), SECONDS)?;
@@ -549,6 +555,7 @@ fn validate_event(path: &str, event: &Event) -> Result<(), Error> {
         ShiftLink(factor) => within(&field("do.shift-link"), factor, FACTOR),
         RedrawLink(factor) => within(&field("do.redraw-link"), factor, 1.0..=*FACTOR.end()),
         LoseSent(share) => within(&field("do.lose-sent"), share, SHARE),
+        Cores(factor) => within(&field("do.cores"), factor, FACTOR),
         FalsifyUplink(factor) => both_within(&field("do.falsify-uplink"), factor, FACTOR),
         FalsifyDownlink(factor) => both_within(&field("do.falsify-downlink"), factor, FACTOR),
         ClockSkewS(seconds) => within(&field("do.clock-skew-s"), seconds, SIGNED_SECONDS),

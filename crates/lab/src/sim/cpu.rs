@@ -7,6 +7,7 @@
 use std::time::{Duration, Instant};
 
 use swell_node::CpuMeter;
+use swell_protocol::wire::Packet;
 
 use super::transport::Datagram;
 use super::wire::TICK;
@@ -16,9 +17,13 @@ use crate::scenario;
 const PACKET_CORES: f64 = 2.0;
 /// The most full datagrams that one call can send.
 const SEND_DATAGRAMS: usize = 44;
+/// The time from one round of a node's housekeeping to the next.
+const LONGEST_TICK: Duration = Duration::from_millis(250);
 
 pub(super) struct Cpu {
     prices: scenario::Cpu,
+    /// The cores that the node has now.
+    cores: f64,
     meter: CpuMeter,
     /// What virtual time zero is to the meter, which only subtracts times.
     origin: Instant,
@@ -39,6 +44,7 @@ impl Cpu {
         let origin = Instant::now();
         Self {
             prices,
+            cores: prices.cores,
             meter: CpuMeter::of_turns(origin + now),
             origin,
             turn_began: now,
@@ -54,17 +60,30 @@ impl Cpu {
         (self.network_free + Duration::from_nanos(1)).saturating_sub(TICK)
     }
 
-    pub fn begin_turn(&mut self, now: Duration) {
-        self.turn_began = self.network_free.max(now);
+    /// Begins a turn of a node that has so many `links`, and this multiple of its usual cores.
+    pub fn begin_turn(&mut self, now: Duration, links: usize, multiple: f64) {
+        self.cores = self.prices.cores * multiple;
+        let last = std::mem::replace(&mut self.turn_began, self.network_free.max(now));
         if self.network_free <= now {
             self.charge_network(now, micros(self.prices.wake_us));
         }
+        // A process that was paused does not make up for the ticks that it has missed.
+        let link_s = links as f64 * (self.turn_began - last).min(LONGEST_TICK).as_secs_f64();
+        self.charge_network(now, micros(self.prices.link_us_per_s * link_s));
+    }
+
+    pub fn charge_messages(&mut self, now: Duration, packet: &Packet) {
+        self.charge_network(now, micros(self.prices.message_us * packet.messages.len() as f64));
+    }
+
+    pub fn charge_handshake(&mut self, now: Duration) {
+        self.charge_network(now, micros(self.prices.handshake_us));
     }
 
     /// How many datagrams this turn may read. It is never zero, or a slow node would do nothing but wake.
     pub fn affordable_reads(&self, now: Duration) -> usize {
         let room = (now + TICK).saturating_sub(self.network_free);
-        let each = micros(self.prices.datagram_us / self.prices.cores.min(PACKET_CORES));
+        let each = micros(self.prices.datagram_us / self.cores.min(PACKET_CORES));
         (room.div_duration_f64(each) as usize).max(SEND_DATAGRAMS)
     }
 
@@ -86,7 +105,7 @@ impl Cpu {
     /// Charges for a block that is published or rebuilt, and says when the cores will have done that work.
     pub fn charge_block(&mut self, now: Duration, bytes: u64) -> Duration {
         let work = micros(self.prices.block_ms_per_mb * bytes as f64 / 1000.0);
-        self.cores_free = self.cores_free.max(now) + work.div_f64(self.prices.cores);
+        self.cores_free = self.cores_free.max(now) + work.div_f64(self.cores);
         self.blocks_wait_until = std::mem::replace(&mut self.blocks_done, self.cores_free);
         self.blocks_done
     }
@@ -100,7 +119,7 @@ impl Cpu {
 
     /// With a core of its own, the network thread does not wait for the others.
     fn charge_network(&mut self, now: Duration, work: Duration) {
-        let cores = self.prices.cores;
+        let cores = self.cores;
         self.cores_free = self.cores_free.max(now) + work.div_f64(cores);
         self.network_free = match cores < PACKET_CORES {
             true => self.cores_free,

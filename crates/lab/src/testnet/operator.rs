@@ -147,6 +147,7 @@ impl Harness {
             | Action::SetLink(_)
             | Action::ScaleLink { .. }
             | Action::SetSentLoss(_)
+            | Action::SetCores(_)
             | Action::Falsify { .. }
             | Action::SetClockSkew { .. }
             | Action::SetDiskFault(_) => {}

@@ -33,7 +33,10 @@ impl Running<'_> {
         let now = self.now;
         let stage = self.parts.stage;
         self.parts.wire.prefetch(now);
-        self.process.cpu.iter_mut().for_each(|cpu| cpu.begin_turn(now));
+        if let Some(cpu) = &mut self.process.cpu {
+            let links = self.process.transport.connections();
+            cpu.begin_turn(now, links, stage.conditions[self.process.me].cores);
+        }
         let slot = stage.slot_at(self.process.me, now);
         let was = self.process.slot;
         let is_told =
@@ -224,6 +227,11 @@ impl Host for Running<'_> {
             transport.receive(self.now, flight.from.into(), flight.frame);
         }
         let input = transport.inputs.pop_front()?;
+        match (&mut self.process.cpu, &input) {
+            (Some(cpu), live::Input::Packet(_, packet)) => cpu.charge_messages(self.now, packet),
+            (Some(cpu), live::Input::Connected { .. }) => cpu.charge_handshake(self.now),
+            _ => {}
+        }
         let (from, hop, count, each) = match &input {
             live::Input::Packet(from, packet) => {
                 (from, packet.piece.as_ref().map(|it| it.hop), 1, packet.encoded_len())
@@ -246,6 +254,7 @@ impl Host for Running<'_> {
     fn send(&mut self, peer: PeerId, packet: Packet) {
         let length = packet.encoded_len();
         self.process.packet_cpu += cost::SEND.of(length);
+        self.process.cpu.iter_mut().for_each(|cpu| cpu.charge_messages(self.now, &packet));
         self.process.transport.send(peer, packet, length);
     }
 
