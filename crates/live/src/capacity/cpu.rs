@@ -7,6 +7,9 @@
 //! The limit is the traffic, scaled by the load. That is wrong for a light load, which is mostly fixed costs and
 //! waits for a core. So only a heavy load sets the limit, and it expires otherwise.
 //!
+//! A node is *short* of CPU while its load of the last moments is above that aim. Packets then wait in its socket, so
+//! a late answer says nothing of the peer, and every further question delays the answers. Other parts ask only here.
+//!
 //! Packets are timed when they are read. While a node is *starved* of CPU, its own delays therefore look like a link's queue.
 
 use std::time::Duration;
@@ -26,12 +29,18 @@ pub(super) const LEAST_LIMIT: f64 = 40.0 * BYTES_PER_MBIT;
 const DOUBLING_SPANS: f64 = 4.0;
 /// A node counts as starved for this long after a heavy load or a late timer. By then the packets that it held up have been read.
 const STARVED_FOR: Duration = Duration::from_millis(1500);
+/// Optional work shrinks from [`HEAVY_LOAD`] on, and has this share of its budget left at [`FULL_LOAD`]. The floor keeps
+/// the defences against liars working on a host that is always busy.
+const LEAST_SHARE: f64 = 1.0 / 16.0;
+const FULL_LOAD: f64 = 0.9;
 
 /// Rates are in bytes a second.
 pub(super) struct Cpu {
     /// When the last report came, and all the bytes that had been sent and received by then.
     mark: Option<(Time, u64)>,
+    /// The mean load over a slot, and over [`LEAST_SPAN`].
     load: f64,
+    recent_load: f64,
     /// The mean of the two directions.
     traffic: f64,
     limit: f64,
@@ -43,6 +52,7 @@ impl Cpu {
         Self {
             mark: None,
             load: 0.0,
+            recent_load: 0.0,
             traffic: 0.0,
             limit: f64::INFINITY,
             starved_until: Time::ZERO,
@@ -51,6 +61,15 @@ impl Cpu {
 
     pub fn load(&self) -> f64 {
         self.load
+    }
+
+    pub fn is_short(&self) -> bool {
+        self.recent_load > AIMED_LOAD
+    }
+
+    /// The share of its budget that optional work may use, from 1 down to [`LEAST_SHARE`].
+    pub fn share(&self) -> f64 {
+        ((FULL_LOAD - self.recent_load) / (FULL_LOAD - HEAVY_LOAD)).clamp(LEAST_SHARE, 1.0)
     }
 
     /// How finely real traffic can be timed. A driver that reports its load has a clock that moves within a turn.
@@ -82,6 +101,8 @@ impl Cpu {
         if load >= HEAVY_LOAD {
             self.starved_until = now + STARVED_FOR;
         }
+        let recent_weight = 1.0 - (-(now - then).div_duration_f64(LEAST_SPAN)).exp();
+        self.recent_load += recent_weight * (load - self.recent_load);
         let spans = (now - then).div_duration_f64(slot.max(LEAST_SPAN));
         let weight = 1.0 - (-spans).exp();
         let traffic = bytes.saturating_sub(before) as f64 / 2.0 / (now - then).as_secs_f64();
@@ -126,6 +147,23 @@ mod tests {
         assert_eq!(limit_after(6000, 255, burst), f64::INFINITY);
         assert_eq!(limit_after(200, 100, |_| (0.3, 10e6)), f64::INFINITY);
         assert_eq!(limit_after(200, 100, |_| (1.0, 1e6)), f64::INFINITY);
+    }
+
+    #[test]
+    fn a_shortage_begins_and_ends_with_the_load_whatever_the_slot_and_the_traffic() {
+        for slot_ms in [100, 6000] {
+            let (mut cpu, mut now) = (Cpu::new(), START);
+            let mut after = |reports, load| {
+                for _ in 0..reports {
+                    now += ms(100);
+                    cpu.observe(now, load, 0, ms(slot_ms), LINK);
+                }
+                (cpu.is_short(), cpu.share())
+            };
+            assert_eq!(after(20, HEAVY_LOAD), (false, 1.0));
+            assert_eq!(after(8, 1.0), (true, LEAST_SHARE));
+            assert_eq!(after(4, 0.1), (false, 1.0));
+        }
     }
 
     #[test]

@@ -136,9 +136,15 @@ impl Capacity {
         Some(self.cpu.limit()).filter(|&limit| limit < up.max(down))
     }
 
-    /// True if spare packets would cost time on the CPU, however idle the link is.
+    /// True while this node's cores are too full to read packets as they come. A late answer then says nothing of a peer.
     pub fn is_cpu_short(&self) -> bool {
-        self.cpu_limit().is_some()
+        self.cpu.is_short()
+    }
+
+    /// The share of its budget that optional work may use: 1 while the CPU has room, and a sixteenth when it is full.
+    #[allow(dead_code)]
+    pub fn cpu_share(&self) -> f64 {
+        self.cpu.share()
     }
 
     /// True if another flow, such as TCP's, keeps a queue in front of the uplink.

@@ -48,7 +48,8 @@ impl Transfers {
             } else if is_exception {
                 Quota::default()
             } else if (env.peers.members.scale() >= CROWDED_SCALE
-                || env.peers.capacity.is_cpu_short())
+                || env.peers.capacity.is_cpu_short()
+                || env.peers.capacity.cpu_limit().is_some())
                 && !conditions.has_withholders
             {
                 self.load.quota(&conditions, QuotaTuning { fill: 0.0, ..self.tuning.quota })
