@@ -27,3 +27,10 @@ It is too kind just below the limit, because its cores are never taken away for 
 | raise the prices that every run pays | A turn then reads the whole socket and sends all at its start. It would hit the pacer's burst limit and not the CPU, and the grid of 2 ms would round every turn up. Not built |
 | read only what the turn can pay for, and carry the debt | chosen |
 | copy the meter's rule into the simulator | The two would drift apart, and the rule is what we want to test |
+
+## Messages, links, and cores that change
+
+A large set collapses by its messages and dials, which cost nothing here but their datagrams. A node now also pays 3 µs for a message at each end, 500 µs for a handshake, and 50 µs a second for an open link.
+**Those three prices are estimates, and were not fitted.** The event `cores` takes cores away for a while.
+
+With 0.11 cores each, 136 validators carry 100 kB every 333 ms in 0.33 s. After 8 s on 0.22 of those cores, the code of aa34c246 left 27% of all pairs undelivered, and most blocks of the next 6 s were late, as on real processes.
