@@ -1,13 +1,15 @@
-# S49: a second guard file that has lost its content still inherits marks
+# S49: a second guard file that had lost its content still inherited marks
 
 **Found by** the test of the claims.
 
 **How it showed.** A node signed while cut off, crashed, and lost its data directory. Its second guard file was truncated, zeroed or overwritten by an older copy. It signed the told slot again.
 
-**Cause.** A mark names that file by its creation time alone.
+**Cause.** A mark named that file by its creation time alone.
 
-**Fix.** None yet. The file needs a random name and a serial number in its content, which the mark must carry.
+**Fix.** A stamp beside the file has its name, and its change time after a node's last write. Whoever finds another time draws a new name, which inherits nothing.
 
-**Test.** `test_a_second_file_that_has_lost_…` in `tests/regressions/signing/test_inherited_marks.py`, which is expected to fail.
+A serial number in the file and the mark would not do. A slot is claimed before it is signed, so a copy from between the two has the mark's number, and lacks the signature.
 
-**Cost.** None.
+**Test.** `tests/run --bug S49`, and `a_file_keeps_its_name_until_anything_but_a_node_changes_it`.
+
+**Cost.** One more file, and one unsynced write with each of the guard's. If the file was touched, or a power cut lost the stamp, a crash that also takes the data directory costs two slots.

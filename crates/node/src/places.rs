@@ -33,12 +33,6 @@ pub fn origin(path: &Path) -> Place {
     place(&birth.unwrap_or(0).to_le_bytes())
 }
 
-/// The [`origin`] of a file, if its file system has creation times. An inode's number may go to the next new file.
-pub fn unique_origin(path: &Path) -> Option<Place> {
-    let created = path.metadata().and_then(|it| it.created()).ok()?;
-    (created > std::time::UNIX_EPOCH).then(|| origin(path))
-}
-
 /// The name by which both ends of a link know an address.
 pub fn of_address(address: SocketAddr) -> Place {
     place(format!("{} {}", address.ip().to_canonical(), address.port()).as_bytes())

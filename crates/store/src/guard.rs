@@ -25,6 +25,7 @@
 mod history;
 mod second;
 pub(crate) mod shared;
+mod stamp;
 mod state;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -68,7 +68,7 @@ pub struct Config {
     pub origin: Place,
     /// The signing guard's file, likewise.
     pub guard: Place,
-    /// The second guard file, likewise, if this process keeps one.
+    /// The second guard file, if this process keeps one. Its name changes when anything but a node writes it.
     pub second_guard: Option<Place>,
     /// True if a validator set that has begun, even one that has expired, has another validator.
     pub has_had_peers: bool,

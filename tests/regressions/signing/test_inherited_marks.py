@@ -36,7 +36,6 @@ def test_a_clean_move_frees_no_slot_that_was_signed_far_ahead(network, trigger):
     assert not net[0].insist(150, block(), 5)
 
 
-@pytest.mark.open
 @pytest.mark.bug("S49")
 @pytest.mark.parametrize("content", ["none", "zeros", "an old copy"])
 def test_a_second_file_that_has_lost_its_content_inherits_no_mark(network, trigger, content):

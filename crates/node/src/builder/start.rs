@@ -139,7 +139,7 @@ impl Builder {
         let guards = self.guards.open((&config, &network), files, disk.store(), mailer.clone());
         let guards = Arc::new(guards?);
         config.guard_mode = guards.mode();
-        config.second_guard = guards.files.second_path().and_then(places::unique_origin);
+        config.second_guard = guards.files.second_name();
         if config.upstreams.is_empty() {
             check_place(&config, epochs);
         }

@@ -11,6 +11,7 @@ use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
 use swell_codec::Root;
+use swell_protocol::wire::grants::Place;
 use swell_protocol::{Config, Slot};
 use swell_store::{GuardError, GuardHistory, Options, SecondGuard, Store};
 
@@ -176,6 +177,11 @@ impl GuardFiles {
         store.guard().is_used(slot)
             || self.second.as_ref().is_some_and(|second| second.is_used(slot))
             || self.earlier().any(|it| it.is_used(slot))
+    }
+
+    /// The name by which voters know the second file.
+    pub fn second_name(&self) -> Option<Place> {
+        self.second.as_ref()?.name()
     }
 
     pub fn second_path(&self) -> Option<&Path> {

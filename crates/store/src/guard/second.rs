@@ -15,8 +15,10 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use swell_codec::Root;
+use swell_protocol::wire::grants::Place;
 use swell_protocol::{ChainId, SecretKey, Slot};
 
+use super::stamp::Stamp;
 use super::state::{Claim, State, merge};
 use super::{Guard, GuardError, GuardHistory, NAME};
 use crate::disk::{Directory, Disk, File, Lock};
@@ -81,6 +83,11 @@ impl SecondGuard {
     /// Why nothing can be reserved, if the last attempt to use the file has failed. A [probe](Self::probe) tries again.
     pub fn fault(&self) -> Option<String> {
         locked(&self.fault).clone()
+    }
+
+    /// A name that the file loses once anything but a node has changed it. Voters pass marks on by it.
+    pub fn name(&self) -> Option<Place> {
+        self.place.stamp.name()
     }
 
     /// Where it is.
@@ -185,14 +192,16 @@ pub(super) struct OneFile {
     path: PathBuf,
     folder: Directory,
     name: String,
+    stamp: Arc<Stamp>,
 }
 
 impl OneFile {
     pub fn at(path: &Path) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
         let (folder, name) = path.parent().zip(path.file_name()).ok_or(io::ErrorKind::NotFound)?;
-        let (folder, name) = (Directory::new(folder)?, name.to_string_lossy().into());
-        Ok(Self { path, folder, name })
+        let (folder, name) = (Directory::new(folder)?, name.to_string_lossy().into_owned());
+        let stamp = Stamp::of(&path, &name).into();
+        Ok(Self { path, folder, name, stamp })
     }
 
     fn open_to_lock(&self) -> io::Result<fs::File> {
@@ -219,11 +228,11 @@ impl Disk for OneFile {
     }
 
     fn open(&self, _: &str) -> io::Result<Box<dyn File>> {
-        self.folder.open(&self.name)
+        Ok(self.stamp.watch(self.folder.open(&self.name)?))
     }
 
     fn create(&self, _: &str) -> io::Result<Box<dyn File>> {
-        self.folder.create(&self.name)
+        Ok(self.stamp.watch(self.folder.create(&self.name)?))
     }
 
     fn remove(&self, _: &str) -> io::Result<()> {
@@ -309,6 +318,29 @@ mod tests {
         }
         let later = open(folder.path());
         assert!((0..150).all(|slot| later.is_used(slot)) && sign(&later, 150, 1).is_ok());
+    }
+
+    #[test]
+    fn a_file_keeps_its_name_until_anything_but_a_node_changes_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let first = open(folder.path());
+        let (name, old) = (first.name().unwrap(), fs::read(first.path()).unwrap());
+        sign(&first, 1, 1).unwrap();
+        first.probe().unwrap();
+        let mut names = vec![name];
+        for (content, is_running) in [(&old[..], false), (&[], false), (&old[..], true)] {
+            let second = open(folder.path());
+            assert_eq!(second.name().as_ref(), names.last());
+            // The kernel's time for files advances in steps of up to 10 ms.
+            std::thread::sleep(Duration::from_millis(25));
+            fs::write(second.path(), content).unwrap();
+            if is_running {
+                second.probe().unwrap();
+            }
+            let name = open(folder.path()).name().unwrap();
+            assert!(!names.contains(&name));
+            names.push(name);
+        }
     }
 
     #[test]
