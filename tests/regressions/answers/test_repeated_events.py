@@ -10,7 +10,6 @@ from rig import block, require
 
 
 @pytest.mark.bug("W260")
-@pytest.mark.open
 @pytest.mark.nightly
 @pytest.mark.seconds(35)
 def test_an_expired_block_raises_no_second_verdict(network, trigger):

@@ -96,7 +96,7 @@ impl Headers {
         }
         let key = ClaimKey::Copied(header.slot, header.proposer);
         let copy = holdings.ledger.get(root).and_then(|entry| entry.lease(key));
-        let was_deleted = holdings.ledger.tombstones.covers(root, header.slot);
+        let was_deleted = holdings.ledger.has_seen_end(header.id());
         let is_over = is_expired && (left < LEAST_LEFT || was_deleted);
         let epoch = cx.members.schedule_of(header.slot);
         // A pin may become the last copy, and an emptied node hears of a block only by its header.

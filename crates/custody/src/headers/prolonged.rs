@@ -89,7 +89,7 @@ impl Headers {
             }
         };
         if has_slots {
-            holdings.ledger.tombstones.reopen(block.root);
+            holdings.ledger.reopen(block.root);
         }
         Some(believed).filter(|it| has_slots || it.left.time >= LEAST_LEFT)
     }

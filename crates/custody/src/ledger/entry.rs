@@ -231,6 +231,8 @@ pub struct Entry {
     pub(super) unreadable: IndexSet,
     /// The saves that have added chunks in this process.
     pub(super) saves: u32,
+    /// The latest slot of a header whose claim this process has seen end.
+    pub(super) ended_slot: Option<Slot>,
     /// This process's verdict: true for available.
     pub is_valid: Option<bool>,
     pub timing: Timing,
@@ -253,6 +255,7 @@ impl Entry {
             lost: IndexSet::EMPTY,
             unreadable: IndexSet::EMPTY,
             saves: 0,
+            ended_slot: None,
             is_valid,
             timing: Timing::default(),
             unreported: BTreeSet::new(),

@@ -506,12 +506,14 @@ impl Ledger {
                 let last = on_disk.pop();
                 keys.retain(|&key| Some(key) != last);
             }
-            let tombstone = Tombstone::of(entry);
+            let (tombstone, mut ended_slot) = (Tombstone::of(entry), entry.ended_slot);
             for key in keys {
                 let lease = self.remove(root, key).expect("it has just been listed");
+                ended_slot = ended_slot.max(lease.claim.header().map(|it| it.slot));
                 self.relist(root, &lease.claim);
             }
-            let entry = &self.entries[&root];
+            let entry = self.entries.get_mut(&root).expect("it has just been listed");
+            entry.ended_slot = ended_slot.filter(|_| !entry.is_bare());
             deleted.push(Deleted { commitment: entry.commitment, on_disk });
             if entry.leases.is_empty() {
                 if !entry.is_bare() {

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use swell_codec::Root;
-use swell_types::Slot;
+use swell_types::{BlockId, Slot};
 
-use super::Entry;
+use super::{Entry, Ledger};
 
 /// The store keeps as many.
 const MAX_TOMBSTONES: usize = 32_768;
@@ -32,6 +32,21 @@ pub struct Tombstones {
     by_age: BTreeMap<u64, Root>,
 }
 
+impl Ledger {
+    /// True if this process has seen the term of this block end, or that of a later one with the same bytes.
+    pub fn has_seen_end(&self, block: BlockId) -> bool {
+        let has_ended = |it: &Entry| it.ended_slot >= Some(block.slot);
+        self.tombstones.covers(block.root, block.slot)
+            || self.get(block.root).is_some_and(has_ended)
+    }
+
+    /// The root's term has proved to be longer than the one that has ended.
+    pub fn reopen(&mut self, root: Root) {
+        self.tombstones.by_root.entry(root).and_modify(|(_, it)| it.claimed_slot = None);
+        self.entries.entry(root).and_modify(|entry| entry.ended_slot = None);
+    }
+}
+
 impl Tombstones {
     pub fn get(&self, root: Root) -> Option<Tombstone> {
         self.by_root.get(&root).map(|&(_, tombstone)| tombstone)
@@ -41,11 +56,6 @@ impl Tombstones {
     /// tombstone from the disk does not say which has ended.
     pub fn covers(&self, root: Root, slot: Slot) -> bool {
         self.get(root).is_some_and(|tombstone| tombstone.claimed_slot >= Some(slot))
-    }
-
-    /// The root's term has proved to be longer than the one that has ended.
-    pub fn reopen(&mut self, root: Root) {
-        self.by_root.entry(root).and_modify(|(_, tombstone)| tombstone.claimed_slot = None);
     }
 
     pub fn insert(&mut self, root: Root, tombstone: Tombstone) {

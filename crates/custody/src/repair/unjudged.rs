@@ -144,7 +144,7 @@ impl Unjudged<'_> {
         // A fast chain leaves a slot behind while its block is still owed.
         let is_outrun = block.slot < members.oldest_slot()
             && cx.now + LEAST_LEFT <= candidate.owed_until
-            && !self.ledger.tombstones.covers(block.root, block.slot);
+            && !self.ledger.has_seen_end(block);
         let is_early = block.slot > *members.live_slots().end();
         // A follower hears only from its polls that it is behind.
         let may_be_behind = is_early && cx.is_follower();

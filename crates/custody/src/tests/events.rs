@@ -43,3 +43,20 @@ fn a_fetched_block_is_kept_for_a_retention_from_its_slow_save() {
     assert!(has_promised(&mut net));
     assert!(is_listed_to_the_end(&mut net, root));
 }
+
+#[test]
+fn an_expired_slot_is_not_announced_again_while_later_slots_have_its_bytes() {
+    let mut net = Net::new(4, 0, by_default);
+    let (root, first) = (published(&mut net, 0..4), net.slot);
+    net.run(5);
+    (2..4).for_each(|node| net.stop(node));
+    for _ in 0..13 {
+        net.advance(10);
+        net.publish(root, 0..2);
+        net.run(60);
+    }
+    (2..4).for_each(|node| net.start(node));
+    net.run(30);
+    let is_first = |it: &&Event| matches!(it, Event::Announced(header, _) if header.slot == first);
+    assert_eq!(net.nodes[1].events.iter().filter(is_first).count(), 1);
+}
