@@ -1,11 +1,13 @@
-# W259: on a new disk, a repeated publish gets a final refusal for a moment (open)
+# W259: on a new disk, a repeated publish got a final refusal for a moment
 
-**Who found it.** The test of the clients.
+**Found by** the test of the clients.
 
 **How it showed.** For up to a second after a start on an empty disk, publishing one of the key's own retained blocks again got `wrong_time` or `out_of_turn`. Then it succeeded.
 
-**The cause.** By reading: `Swarm::may_publish` says "ask again" only until peers have said what the key signed last. Older headers come with their lists.
+**Cause.** `Swarm::may_publish` said "ask again" only until peers had said what the key signed last. Older headers come with their lists.
 
-**The fix.** None yet. Waiting for the lists would also delay the refusal of a slot that has simply passed, by up to 4 s in which the caller may have another turn.
+**Fix.** A disk that is being refilled also waits for the lists, but only for a retained slot from before its process. A slot that passes while the process runs is refused at once, as before.
 
-**Tests.** `test_an_own_block_is_not_refused_while_lists_are_read`, which is expected to fail.
+**Test.** `tests/run --bug W259`, and `an_emptied_node_refuses_none_of_its_own_blocks_while_it_reads_lists`.
+
+**Cost.** On such a disk, the refusal of an earlier slot comes once the lists are read.

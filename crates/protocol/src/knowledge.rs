@@ -7,12 +7,12 @@ use swell_types::{
     Absence, BlockStatus, Header, Hindrance, Membership, PublicKey, Reason, Slot, Time, quorum,
 };
 
-use crate::BlockName;
 use crate::bulletins::Bulletins;
 use crate::custody::{Custody, Lag};
 use crate::live::Live;
 use crate::signing::Signer;
 use crate::tips::Tips;
+use crate::{BlockName, LostBlocks};
 
 /// What is wrong with the validator sets and the files, which only the driver sees.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -31,6 +31,8 @@ pub struct Faults {
     pub is_disk_stalled: bool,
     /// True if the shared guard would refuse every claim. It may renew the lease all the same.
     pub has_guard_fault: bool,
+    /// The blocks that the disk has had and lacks.
+    pub lost_blocks: LostBlocks,
 }
 
 /// A view of all of a node's parts that changes none of them.
@@ -107,6 +109,32 @@ impl<'a> Knowledge<'a> {
             }
             cause => cause,
         })
+    }
+
+    /// Fails if this node is an archive that may have lost a root's block within its term.
+    pub fn has_not_lost(&self, root: Root) -> Result<(), Reason> {
+        let is_lost = self.is_archive()
+            && self.faults.lost_blocks.may_have_root(root)
+            && !self.has_deleted(root);
+        if is_lost { Err(Reason::Unreadable) } else { Ok(()) }
+    }
+
+    /// True if this node is an archive that may have lost a header of this slot, together with its block.
+    pub fn may_have_lost_header(&self, slot: Slot) -> bool {
+        self.is_archive()
+            && self.faults.lost_blocks.may_have_in(slot, |it| {
+                self.header_in(slot, Some(it.root), Some(it.proposer)).is_none()
+                    && !self.has_deleted(it.root)
+            })
+    }
+
+    fn is_archive(&self) -> bool {
+        self.custody.custodian().is_archive()
+    }
+
+    /// The feed's log names a block for some seconds after its deletion. The term may be raised just then.
+    fn has_deleted(&self, root: Root) -> bool {
+        self.custody.custodian().facts(root, self.members()).is_deleted
     }
 
     fn standby(&self) -> Option<Reason> {
@@ -261,6 +289,7 @@ impl<'a> Knowledge<'a> {
         if self.live.has_gathered(root) {
             return Err(Reason::Unreadable);
         }
+        self.has_not_lost(root)?;
         let absence = self.custody.absence(self.now, self.members(), root, slot);
         if absence != Absence::Held {
             self.has_retained_sets()?;
@@ -299,6 +328,8 @@ impl<'a> Knowledge<'a> {
             }
         };
         if header.is_none() {
+            let (BlockName::Latest(root) | BlockName::InSlot(root, ..)) = name;
+            self.has_not_lost(root)?;
             self.may_lack_header(slot, asked_at)?;
         }
         Ok(header)

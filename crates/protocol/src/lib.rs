@@ -19,6 +19,7 @@ pub mod addresses;
 pub mod bulletins;
 mod engine;
 mod knowledge;
+mod lost;
 mod queries;
 mod query;
 mod relay;
@@ -28,6 +29,7 @@ pub mod tips;
 
 pub use engine::{Engine, Input, Output};
 pub use knowledge::Faults;
+pub use lost::LostBlocks;
 pub use queries::MAX_QUERIES;
 pub use query::*;
 pub use swarm::Swarm;

@@ -10,7 +10,6 @@ from rig import block, in_parallel, until
     "turns", [("--schedule", "0,1"), ("--told-proposers",)], ids=["listed", "told"]
 )
 @pytest.mark.bug("W259")
-@pytest.mark.open
 @pytest.mark.nightly
 def test_an_own_block_is_not_refused_while_lists_are_read(network, trigger, turns, count, last):
     """No client repeats `wrong_time` or `out_of_turn`."""

@@ -10,7 +10,6 @@ from regressions.steps import DENIALS, by_clock
 from rig import block, happens, until
 
 
-@pytest.mark.open
 @pytest.mark.bug("W217")
 @pytest.mark.nightly
 @pytest.mark.seconds(25)

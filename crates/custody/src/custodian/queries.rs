@@ -100,6 +100,12 @@ impl Custodian {
         self.repairer.is_listing()
     }
 
+    /// True if this key may have signed a slot on another disk, and the lists that would show it are still being read.
+    pub fn may_lack_own_header(&self, slot: Slot) -> bool {
+        let attendance = &self.repairer.attendance;
+        attendance.recovery.is_on && slot < attendance.first_slot && self.is_reading_lists()
+    }
+
     pub(super) fn is_refilling(&self) -> bool {
         self.repairer.may_lack_blocks(&self.holdings) || self.pins.outbox.is_awaited()
     }

@@ -152,7 +152,7 @@ impl Driver {
     /// Fails while this node may lack chunks of a root that its key has acknowledged.
     pub fn check_loss(&mut self, root: Root) -> Result<(), Error> {
         // The protocol must know of all that has been lost or read by now.
-        self.take_disk_news();
+        self.report_faults();
         self.swarm().cause_of_loss(self.now.time, root).map_or(Ok(()), |cause| Err(cause.into()))
     }
 

@@ -19,6 +19,7 @@ mod coverage;
 mod fetcher;
 mod hearing;
 mod item;
+mod losses;
 mod order;
 mod reader;
 mod trimmer;
@@ -35,7 +36,7 @@ use std::time::{Duration, Instant};
 use rayon::ThreadPool;
 use swell_codec::Root;
 use swell_protocol::custody::{self, DiskNews, Lacking, Retained};
-use swell_protocol::{Header, Reason, Save, Slot, Swarm, Time};
+use swell_protocol::{Header, LostBlocks, Reason, Save, Slot, Swarm, Time};
 use swell_store::{FeedLog, Store};
 use tokio::sync::watch;
 
@@ -44,6 +45,7 @@ use self::hearing::Hearing;
 #[cfg(feature = "http")]
 pub(crate) use self::item::text as cursor_text;
 pub use self::item::{FeedBlock, FeedGap, FeedItem, FeedOutage, GapReason};
+use self::losses::Losses;
 pub use self::reader::{FeedReader, FeedRequest};
 use self::writer::Writer;
 
@@ -154,6 +156,7 @@ pub struct Feeder {
     /// When the next report of what the node lacks is due.
     report_at: Time,
     hearing: Hearing,
+    losses: Losses,
     /// The roots that the feed's thread wants fetched. Each list replaces the last.
     wanted: Receiver<Vec<Root>>,
     fetcher: Fetcher,
@@ -189,7 +192,8 @@ impl Feeder {
         let (want, wanted) = mpsc::sync_channel(1);
         // A follower's custody fetches every block whole.
         let want = (!swarm.is_follower()).then_some(want);
-        let writer = Writer::new(store, show, readers, scans.clone(), want);
+        let losses = Losses::new();
+        let writer = Writer::new(store, show, readers, scans.clone(), want, losses.clone());
         let mut feeder = Self {
             hints,
             scans,
@@ -198,6 +202,7 @@ impl Feeder {
             ticked_at: Time::ZERO,
             report_at: Time::ZERO,
             hearing: Hearing::Broken,
+            losses,
             wanted,
             fetcher: Fetcher::default(),
             renew_at: Time::ZERO,
@@ -210,6 +215,10 @@ impl Feeder {
 
     pub fn feed(&self) -> Feed {
         self.feed.clone()
+    }
+
+    pub fn lost_blocks(&self) -> LostBlocks {
+        self.losses.get()
     }
 
     /// Must be called about once a second.

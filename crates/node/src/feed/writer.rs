@@ -14,6 +14,7 @@ use swell_protocol::Header;
 use swell_store::{FeedFiles, FeedLog, Store};
 use tokio::sync::watch;
 
+use super::losses::Losses;
 use super::order::Order;
 use super::trimmer::{Trimmer, lowest_slot};
 use super::{Hint, MAX_HINTS, Scans, Shown};
@@ -37,6 +38,7 @@ pub struct Writer {
     scans: Arc<Scans>,
     salt: u64,
     trimmer: Trimmer,
+    losses: Losses,
     /// Takes the roots that must be fetched for the feed, unless custody fetches all.
     want: Option<SyncSender<Vec<Root>>>,
     /// When the feed last had a reader.
@@ -54,9 +56,21 @@ impl Writer {
         readers: Arc<()>,
         scans: Arc<Scans>,
         want: Option<SyncSender<Vec<Root>>>,
+        losses: Losses,
     ) -> Self {
         let (files, trimmer) = (store.feed_files(), Trimmer::default());
-        Self { files, store, shown, readers, scans, salt: random(), trimmer, want, read_at: None }
+        Self {
+            files,
+            store,
+            shown,
+            readers,
+            scans,
+            salt: random(),
+            trimmer,
+            losses,
+            want,
+            read_at: None,
+        }
     }
 
     /// Runs until the network thread has dropped its end.
@@ -86,6 +100,8 @@ impl Writer {
             if are_chores_due {
                 chores_at = now + CHORE_GAP;
                 self.drop_expired(&mut order);
+                let chain = self.shown.borrow().chain;
+                self.losses.review(&self.store, &chain);
                 self.ask_for_blocks(&order, now);
             }
             if are_chores_due || (is_read && self.shown.borrow().fault.is_none()) {
@@ -104,7 +120,10 @@ impl Writer {
     fn read_log(&mut self, inbox: &Receiver<Hint>) -> Option<Order> {
         loop {
             match self.files.read() {
-                Ok(log) => return Some(self.begin(log)),
+                Ok(log) => {
+                    self.losses.find(log.as_ref(), &self.store);
+                    return Some(self.begin(log));
+                }
                 Err(error) => self.on_fault(&error),
             }
             let until = Instant::now() + CHORE_GAP;

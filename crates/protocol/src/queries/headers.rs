@@ -27,6 +27,7 @@ pub(super) fn slot_blocks(cx: &Cx, slot: Slot, term: Term) -> Step {
         Err(reason) if !(list.knows_all_proposers && list.unheard.is_empty()) => {
             wait_or_refuse(known, reason, term)
         }
+        _ if known.may_have_lost_header(slot) => Step::Reply(Reply::Retry(Reason::Unreadable)),
         _ if known.is_slot_expired(slot) => Step::Reply(Reply::Expired),
         // Peers have a coming set for this slot, so its proposers will be known once this node is given that.
         _ if slot > known.members().slot() && known.members().is_in_unknown_set(slot) => {

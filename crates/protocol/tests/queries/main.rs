@@ -297,3 +297,47 @@ fn an_unread_disk_has_the_grace_and_is_then_named() {
     assert_all_retry(net, Reason::Unreadable);
     assert_eq!(net.answer(get(absent(0)), ms(100)).1, ms(100) + BlockQuery::GRACE);
 }
+
+#[test]
+fn an_archive_denies_no_block_that_only_the_feeds_log_still_names() {
+    let net = &mut Net::ready(3);
+    let lost = BlockId::unsigned(3, absent(0));
+    let report = |net: &mut Net, lost_blocks| {
+        net.tell(0, Input::Faults(Faults { lost_blocks, ..Faults::default() }));
+    };
+    report(net, LostBlocks::Unread);
+    assert_matches!(net.answer(get(lost.root), ms(0)).0, Reply::Missing);
+    net.tell(0, DiskNews::Archived(10_000));
+    assert_matches!(net.answer(get(absent(1)), ms(0)).0, Reply::Retry(Reason::Unreadable));
+    report(net, LostBlocks::from_iter([lost]));
+    assert_matches!(net.answer(get(lost.root), ms(0)).0, Reply::Retry(Reason::Unreadable));
+    assert_eq!(net.swarms[0].cause_of_loss(net.now, lost.root), Some(Reason::Unreadable));
+    assert_matches!(net.answer(get(absent(1)), ms(0)).0, Reply::Missing);
+    report(net, LostBlocks::default());
+    assert_matches!(net.answer(get(lost.root), ms(0)).0, Reply::Missing);
+}
+
+#[test]
+fn an_emptied_node_refuses_none_of_its_own_blocks_while_it_reads_lists() {
+    let (net, last) = (&mut Net::ready(3), FIRST_SLOT + 80);
+    for slot in FIRST_SLOT + 1..=last {
+        net.advance(slot);
+        net.run(ms(50));
+        net.publish(slot, slot as u8);
+        net.run(ms(200));
+    }
+    net.swarms[1] = net::start(net.now, 1, 3, last);
+    for (node, peer) in [(0, 1), (0, 2), (2, 0), (2, 1)] {
+        net.tell(node, live::Input::Disconnected(PeerId(peer)));
+    }
+    net.link();
+    let mut refusals = Vec::new();
+    for _ in 0..3000 {
+        net.run(ms(1));
+        let refusal = |slot| net.swarms[1].may_publish(net.now, slot, 5000, None).err();
+        refusals = Vec::from_iter((FIRST_SLOT..last).map(refusal));
+        let is_final = |it: &_| matches!(it, Some(PublishError::WrongTime { .. }));
+        assert!(!refusals[1..].iter().any(is_final), "{refusals:?}");
+    }
+    assert_matches!(refusals[0], Some(PublishError::WrongTime { .. }));
+}

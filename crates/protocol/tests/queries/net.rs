@@ -30,22 +30,24 @@ pub fn block(seed: u8) -> Arc<Encoded> {
     Arc::new(swell_codec::encode(vec![seed; 5000].into()).unwrap())
 }
 
+/// One of so many validators, on an empty disk.
+pub fn start(now: Time, number: u32, count: u32, slot: Slot) -> Swarm {
+    let config = Config { slots_follow_clock: false, ..config(PeerId(number)) };
+    let mut swarm = Swarm::new(config, Tuning::default(), epoch(validators(0..count)), slot, now);
+    swarm.handle(now, Input::Witnessed { spans: Vec::new(), is_unread: false });
+    swarm.handle(now, Input::Grants(GrantNews::Read(None)));
+    swarm.handle(now, DiskNews::Unread(false).into());
+    swarm.handle(now, Input::Slot(slot));
+    swarm
+}
+
 impl Net {
     /// Validators that have started, and are not linked.
     pub fn unlinked(count: u32) -> Self {
-        let (now, epoch) = (Time::ZERO, epoch(validators(0..count)));
-        let start = |number| {
-            let config = Config { slots_follow_clock: false, ..config(PeerId(number)) };
-            let mut swarm = Swarm::new(config, Tuning::default(), epoch.clone(), FIRST_SLOT, now);
-            swarm.handle(now, Input::Witnessed { spans: Vec::new(), is_unread: false });
-            swarm.handle(now, Input::Grants(GrantNews::Read(None)));
-            swarm.handle(now, DiskNews::Unread(false).into());
-            swarm.handle(now, Input::Slot(FIRST_SLOT));
-            swarm
-        };
+        let now = Time::ZERO;
         let (replies, in_flight) = Default::default();
         Self {
-            swarms: (0..count).map(start).collect(),
+            swarms: (0..count).map(|number| start(now, number, count, FIRST_SLOT)).collect(),
             now,
             is_cut: false,
             replies,
