@@ -34,7 +34,7 @@ Adopting every offered block would be simpler, but would add a claim and up to 3
 
 Custody does not know a follower's key, only its link. So the follower gives each upstream a secret name. The answer also shows that the upstream keeps records, which the last release does not, and whether it has any. A follower with no supplies therefore reads no further list.
 
-Anybody may follow, so followers' records have a room of their own, begin eight syncs in a tick at most, and admit no leaver. Strangers can fill that room. A supply then succeeds with no record, since refusing it would let them stop every follower's supplies.
+Anybody may follow, so followers' records have a room of their own, begin eight syncs in a tick at most, and admit no leaver. Strangers can fill that room. A supply fails with no record, so each place for a follower also has [a reserve](bugs/bug-K33-a-supply-under-a-wrong-clock.md).
 
 ## Not done
 

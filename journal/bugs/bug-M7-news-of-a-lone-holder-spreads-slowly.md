@@ -1,13 +1,15 @@
-# M7: after a joint wipe, news of a lone holder's block can take 15 s to spread
-
-**Open.**
+# M7: after a joint wipe, news of a lone holder's block took 15 s to spread
 
 **Found by** the scenario `M7-a-lone-asker-among-leeches.toml`.
 
-**How it showed.** Of 135 validators, 44 are hostile, and all but one have their disks emptied at once. Seven seconds after that one was back, 53 had acknowledged custody, and the rest took 11 s more. Three ready nodes called the header *missing* meanwhile.
+**How it showed.** Of 135 validators, 44 are hostile, and all but one have their disks emptied at once. Three ready nodes called the header *missing* 13 to 16 s after that one was back.
 
-**Cause.** Not found.
+**Cause.** After its round, a node learns of old headers only by asking one peer in 1.5 s. In the trace of one of the three, eleven peers in a row listed nothing. Meanwhile several peers in each second asked for its own list, and from the first second on their questions showed a block in that slot.
 
-**Is it a regression?** On this seed, yes: before the claims, 133 had acknowledged by then. On seeds 1, 2 and 3 the present build has 133 too, as release 0.2.0 has on seeds 1 and 2. So it may be a rare draw, or a rare effect of the claims.
+**Fix.** A question ends its ranges at slots in which the asker has a block. If such a slot is retained and from before this process, and the node has heard nothing of it, it reads the asker's list at once. No run without such a slot has a further packet.
 
-**Test.** That scenario is expected to fail. `attacks/a-lone-asker-among-leeches.toml` has that attack on seed 2, and must break nothing.
+**Test.** That scenario no longer breaks Q4, and `a_question_that_shows_a_block_from_before_the_start_…`. It still breaks P2c, for [the leeches](bug-M7-single-chunks-starve-old-blocks.md).
+
+**Cost.** A liar can have its own list read once in 1.5 s.
+
+**What is left.** Until the news has come, an emptied node cannot tell an absent holder from no block, which [custody assumes](../../docs/guarantees.md#what-custody-assumes).

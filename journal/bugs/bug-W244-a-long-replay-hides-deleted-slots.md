@@ -1,13 +1,15 @@
-# W244: a follower that returns during a long replay calls deleted slots complete
-
-**Open.**
+# W244: a follower that returned during a long replay called deleted slots complete
 
 **Found by** the test of the late fixes.
 
-**How it showed.** The validators restarted, and their chain went on from 240 slots back, with a retention of 100. A follower that returned then had no line for 29 certified blocks. A validator reported them as outages. That is one run of each.
+**How it showed.** The validators restarted, and their chain went on from 240 slots back, with a retention of 100. A follower that returned then had no line for 29 certified blocks. A validator reported them as outages.
 
-**Cause,** by reading. `Custody::retained` takes a deletion for that of a false slot if it is over a retention ahead of the chain, and less than 100 slots before the highest slot that the node knows of. [W242](bug-W242-a-replay-hides-deleted-slots.md) mended only shorter replays.
+**Cause.** A deletion far ahead of the chain counts only if the chain is known to have been 100 slots further. A follower knows that only from its upstream's poll, and discards a poll that is older than its own process. So it took true deletions for those of a false slot.
 
-**Fix to try.** Count no deletion of a false slot in `deleted_before` in the first place, so that no reader of it needs this rule.
+**Fix.** The node that knows judges. An upstream tells its followers only of true deletions, and with told slots they believe it. `Deletions::true_before` has the rule.
 
-**Test.** `tests/run --bug W244`.
+Counting no false deletion in the first place would not do: a false jump that lasts looks true when its blocks go, and disks have such counts already.
+
+**Test.** `tests/run --bug W244`, and `a_follower_that_starts_during_a_replay_…`.
+
+**Cost.** If all its upstreams run 0.2.0 and have deleted blocks of a false told slot, a follower's feed has needless outages until one is upgraded.

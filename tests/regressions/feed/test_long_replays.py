@@ -9,7 +9,6 @@ from rig import block, happens, until
 
 
 @pytest.mark.bug("W244")
-@pytest.mark.open
 @pytest.mark.nightly
 @pytest.mark.seconds(50)
 @pytest.mark.parametrize("role", ["follower", "validator"])

@@ -10,9 +10,7 @@ from rig import block, happens
 
 @pytest.mark.bug("K33")
 @pytest.mark.loss
-@pytest.mark.parametrize(
-    "asked", [pytest.param("that supply", marks=pytest.mark.open), "a later one"]
-)
+@pytest.mark.parametrize("asked", ["that supply", "a later one"])
 def test_a_supply_under_a_wrong_clock_outlasts_a_wipe(network, trigger, asked):
     """The follower's clock is an hour ahead, and for the later supply right again."""
     net = network(4, *by_clock(100, 1000))

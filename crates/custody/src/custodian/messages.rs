@@ -27,6 +27,9 @@ impl Custodian {
                 for ((items, sequel), number) in self.pages(cx, question).into_iter().zip(0..) {
                     cx.send(peer, Repair::Page { id, number, items, sequel });
                 }
+                if topic == Topic::Blocks {
+                    self.repairer.on_question(cx, &mut self.holdings, &self.headers, peer, ranges);
+                }
             }
             Repair::CompareVia { ref route, ref ranges } => {
                 let Some(question) = Comparison::relayed(cx, peer, **route, ranges) else { return };
@@ -143,6 +146,7 @@ impl Custodian {
 
     fn on_page(&mut self, cx: &mut Cx, page: Page, items: &Items) {
         let Self { holdings, pins, repairer, .. } = self;
+        pins.on_page(cx, page.peer);
         let is_taken = match items {
             Items::Blocks { headers, sets } => {
                 repairer.on_headers(cx, holdings, &mut self.headers, page, &headers.0, &sets.0)

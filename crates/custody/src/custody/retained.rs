@@ -3,7 +3,7 @@
 //! An answer says *expired* only if that is certain. Here the doubt runs the other way: a slot counts as retained only
 //! if peers still list all its blocks, whatever retention they have had meanwhile.
 
-use swell_types::{Membership, RETAINED_SLOTS, Slot, Time};
+use swell_types::{Membership, Slot, Time};
 
 use super::Custody;
 use crate::catch_up::Gap;
@@ -29,16 +29,10 @@ impl Custody {
     /// How far this node's past reaches now.
     pub fn retained(&self, now: Time, members: &Membership) -> Retained {
         let (custodian, view, calendar) = (self.custodian(), self.view(), members.calendar());
-        let terms = custodian.terms(&self.env(now, members));
-        let (own, retention) = (members.slot(), &terms.holdings.ledger.retention);
+        let env = &self.env(now, members);
+        let (own, retention) = (members.slot(), &custodian.holdings.ledger.retention);
         let supported = own.min(retention.confirmed().max(view.latest));
-        // The deletion of a block of a false slot says nothing of the true ones. A chain that replays can be behind
-        // the true deletions, and need not know how far it had come.
-        let reached = own.max(custodian.reached()).max(view.reached);
-        let last_true =
-            calendar.before(reached, RETAINED_SLOTS).max(calendar.after(own, calendar.retained()));
-        let is_true = |&deleted: &Slot| deleted <= last_true;
-        let deleted = Some(terms.deleted_before).filter(is_true).unwrap_or(0);
+        let deleted = custodian.repairer.deletions.true_before(env, custodian.reached());
         // Only a chain that tells its slots can outrun their time.
         let aged = match self.config.retained_for() {
             Some(_) if !members.follows_clock() => view.aged,

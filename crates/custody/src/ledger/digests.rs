@@ -125,6 +125,15 @@ impl Digests {
         Ranges { after, digests: List(digests) }
     }
 
+    /// Some slots in which an asker's list has an item, since it ends each range but the last at one.
+    pub fn slots_with_items(ranges: &Ranges) -> impl Iterator<Item = Slot> {
+        let bounded = ranges.digests.0.split_last().map_or(&[][..], |it| it.1);
+        bounded.iter().scan(ranges.after.map_or(0, |item| item.slot), |slot, &(slots, _)| {
+            *slot = slot.saturating_add(slots);
+            Some(*slot)
+        })
+    }
+
     /// This list's items in the ranges that differ from the asker's, in order.
     pub fn differing(&self, salt: u32, ranges: &Ranges) -> impl Iterator<Item = BlockId> {
         let mut start = self.cut(ranges.after, Some(0));

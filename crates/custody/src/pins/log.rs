@@ -57,13 +57,10 @@ impl RecordLog {
         records: &[PinRecord],
     ) {
         let Some(owner) = self.followers.owner(cx, peer) else { return };
-        let (calendar, retention) = (cx.members.calendar(), &holdings.ledger.retention);
-        let is_follower = is_followers(owner);
-        let has_room = if is_follower {
-            let last =
-                calendar.after(holdings.reached.slot().max(cx.frontier()), calendar.retained());
+        let retention = &holdings.ledger.retention;
+        let has_room = if is_followers(owner) {
             self.records.has_room_for_follower(owner)
-                && records.iter().all(|it| it.term.slot <= Some(last))
+                || self.followers.take_reserve(cx.now, peer, records.len(), retention)
         } else {
             let owners = cx.quorum.candidates().len();
             self.records.has_room(owner, owners, holdings.ledger.claim_count())

@@ -86,6 +86,7 @@ impl Pins {
     /// A validator, or an upstream, has linked.
     pub fn on_link_up(&mut self, cx: &mut Cx, holdings: &Holdings, peer: PeerId) {
         followers::ask_to_keep(cx, peer);
+        self.outbox.non_keepers.remove(&peer);
         self.outbox.doubt(cx.now, peer);
         self.outbox.send_records(cx, holdings, peer);
     }
@@ -94,6 +95,14 @@ impl Pins {
     pub fn on_keeping(&mut self, cx: &mut Cx, holdings: &Holdings, upstream: PeerId) {
         self.set_upstream(upstream, true);
         self.outbox.send_records(cx, holdings, upstream);
+    }
+
+    /// A peer has sent a page of a list. An upstream that keeps records has said so before that.
+    pub fn on_page(&mut self, cx: &Cx, peer: PeerId) {
+        let is_upstream = peer.index() < cx.config.upstreams.len();
+        if is_upstream && self.outbox.keepers().all(|keeper| keeper != peer) {
+            self.outbox.non_keepers.insert(peer);
+        }
     }
 
     pub fn on_link_down(&mut self, cx: &Cx, peer: PeerId) {
@@ -107,6 +116,7 @@ impl Pins {
         let others = self.outbox.keepers().filter(|&keeper| keeper != upstream);
         let keepers = Vec::from_iter(others.chain(is_keeper.then_some(upstream)));
         self.outbox.set_keepers(&keepers, keepers.len());
+        self.outbox.non_keepers.remove(&upstream);
     }
 
     /// Records the pins among the claims that a save has synced, and says whether there are any.

@@ -8,7 +8,7 @@
 //! Keepers may be down or have full disks for good. So after a time readiness makes do with fewer, but never with none.
 //! A supply that no keeper has synced fails, since nothing outside this disk would ever show that it was confirmed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use swell_codec::Root;
@@ -77,6 +77,8 @@ pub struct Outbox {
     keepers: Vec<Cursor>,
     /// The first so many are the current set's.
     current: usize,
+    /// The upstreams that have passed over this follower's request to keep its records.
+    pub non_keepers: BTreeSet<PeerId>,
     /// The pins up to this number are recorded.
     recorded: u64,
     /// When the wait for the next pin to be recorded began.
@@ -186,14 +188,12 @@ impl Outbox {
         let by_few = self.keepers.iter().take(FEW_KEEPERS).map(|it| it.acknowledged).max();
         let has_few =
             |root| self.numbers.get(&root).is_some_and(|it| !self.log_for_all.contains_key(it));
-        // An upstream need not keep a follower's records, so a follower refuses supplies only while it reaches none.
-        let is_without_upstream =
-            cx.is_follower() && cx.live_peers().next().is_none() && !cx.links.are_stand_ins;
-        let may_refuse = !cx.is_follower() || is_without_upstream;
+        // A follower's upstreams become its keepers only once they have answered.
+        let expects_keeper = !current.is_empty()
+            || (cx.is_follower() && !self.non_keepers.iter().any(|&it| cx.is_live(it)));
         let is_unrecorded = |root| {
             let recorded = if has_few(root) { by_few } else { Some(self.recorded) };
-            (!current.is_empty() || is_without_upstream)
-                && self.numbers.get(&root).copied() > recorded
+            expects_keeper && self.numbers.get(&root).copied() > recorded
         };
         let is_cut_off = by_live.is_none();
         if is_cut_off {
@@ -204,8 +204,7 @@ impl Outbox {
         self.answered_early.take_if(|root| !is_unrecorded(*root));
         let mut to_widen = Vec::new();
         self.supplies.retain(|&root, held| {
-            let needs_keeper =
-                may_refuse && !held.needs_no_keeper && (held.is_own_block || !has_few(root));
+            let needs_keeper = !held.needs_no_keeper && (held.is_own_block || !has_few(root));
             // A block with few keepers has been published, so a linked peer's list would bring it back.
             let lacks_keeper = needs_keeper
                 && (is_cut_off || (!has_few(root) && self.numbers.get(&root).copied() > by_any));

@@ -6,10 +6,10 @@
 use std::collections::BTreeSet;
 
 use swell_types::quorum::Weight;
-use swell_types::{Slot, Time, quorum};
+use swell_types::{RETAINED_SLOTS, Slot, Time, quorum};
 
 use crate::DiskJob;
-use crate::cx::Cx;
+use crate::cx::{Cx, Env};
 use crate::passes::Passes;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -25,7 +25,24 @@ pub struct Deletions {
 impl Deletions {
     /// Earlier slots have been deleted, perhaps under a shorter retention.
     pub fn before(&self) -> Slot {
-        self.on_disk.min(self.kept_from.unwrap_or(Slot::MAX)).max(self.upstream)
+        self.here().max(self.upstream)
+    }
+
+    /// Like [`before`](Self::before), without the deletion of a block of a false slot, which says nothing of the true
+    /// ones. This disk has `reached` a slot. An upstream leaves such a deletion out of what it tells its followers, since
+    /// one that returns while the chain replays cannot know how far that had come.
+    pub fn true_before(&self, cx: &Env, reached: Slot) -> Slot {
+        let (calendar, own) = (cx.members.calendar(), cx.members.slot());
+        let reached = own.max(reached).max(cx.view.reached);
+        let last_true =
+            calendar.before(reached, RETAINED_SLOTS).max(calendar.after(own, calendar.retained()));
+        let here = Some(self.here()).filter(|&it| it <= last_true);
+        let may_replay = !cx.members.follows_clock();
+        here.max(Some(self.upstream).filter(|&it| it <= last_true || may_replay)).unwrap_or(0)
+    }
+
+    fn here(&self) -> Slot {
+        self.on_disk.min(self.kept_from.unwrap_or(Slot::MAX))
     }
 
     /// A validator stores what an honest peer has deleted, since all the disks that did so may be replaced.

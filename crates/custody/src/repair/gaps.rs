@@ -117,7 +117,10 @@ impl Repairer {
         }
         let deletions = &self.deletions;
         // Validators add up the stake behind each list, so give them only this disk's record of deletions.
-        let deleted = if is_for_follower { deletions.before() } else { deletions.on_disk };
+        let deleted = match is_for_follower {
+            true => deletions.true_before(cx, holdings.reached.slot()),
+            false => deletions.on_disk,
+        };
         // Where a chain can outrun the time of its slots, the slot does not show what has been deleted.
         let may_outrun = !members.follows_clock() && cx.config.retained_for().is_some();
         let coverage = Coverage {

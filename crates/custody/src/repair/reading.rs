@@ -3,18 +3,18 @@
 //! No listed header is skipped. If there is no room for one, the pass through that peer's list waits before it.
 
 use swell_types::seam::Command;
-use swell_types::wire::repair::{RelayedPage, Repair, Sequel, Topic};
+use swell_types::wire::repair::{Ranges, RelayedPage, Repair, Sequel, Topic};
 use swell_types::{
     Checked, Dropped, Header, Offence, PeerId, PinRecord, Signature, Slot, Term, Time,
 };
 
-use super::Repairer;
 use super::pages::forward;
+use super::{COMPARE_EVERY, Repairer};
 use crate::chain::{may_lack_past_set, validator_key};
 use crate::cx::Cx;
 use crate::headers::{Headers, Lister, count_refusal};
 use crate::holdings::{Holdings, Listed};
-use crate::ledger::{Blocks, Left};
+use crate::ledger::{Blocks, Digests, Left};
 use crate::pins::Returned;
 use crate::pins::place;
 
@@ -51,6 +51,35 @@ impl Repairer {
     /// Reads a peer's list of blocks, unless it is being read.
     pub fn read_blocks(&mut self, now: Time, peer: PeerId) {
         self.lists.blocks.begin(now, peer, None);
+    }
+
+    /// Reads the list of a validator whose question shows a block from before this process, in a slot of which this node
+    /// has heard nothing. The block's only holders may have been down during the round, and routine comparisons, with
+    /// one peer at a time, would take many seconds to spread their news.
+    pub fn on_question(
+        &mut self,
+        cx: &mut Cx,
+        holdings: &mut Holdings,
+        headers: &Headers,
+        peer: PeerId,
+        ranges: &Ranges,
+    ) {
+        let missed =
+            cx.members.calendar().oldest_for_clients(cx.frontier())..self.attendance.first_slot;
+        let is_news = |slot: Slot| {
+            missed.contains(&slot)
+                && holdings.ledger.in_slots(slot..slot + 1).next().is_none()
+                && headers.candidates.iter().all(|it| it.header.slot != slot)
+        };
+        if !self.is_listing()
+            && !self.is_behind
+            && validator_key(cx, peer).is_some()
+            && self.lists.blocks.coverage(peer, cx.now.before(COMPARE_EVERY)).is_none()
+            && Digests::slots_with_items(ranges).any(is_news)
+        {
+            self.read_blocks(cx.now, peer);
+            self.ask_for_lists(cx, holdings);
+        }
     }
 
     /// Takes a page of headers, and says whether it was expected and all of it was taken.

@@ -1,10 +1,13 @@
 //! What a follower learns from its upstreams' lists, and what it says until it has read them.
 
 mod archives;
+mod supplies;
 
 use std::collections::VecDeque;
 
 use swell_types::seam::{Command, Link, Links};
+use swell_types::wire::Control;
+use swell_types::wire::lookup::Lookup;
 use swell_types::{Checked, FollowerId, Membership, Slot};
 
 use super::super::drains::lowered::lower;
@@ -21,6 +24,8 @@ struct Follower {
     members: Membership,
     upstreams: Vec<usize>,
     links: Links,
+    /// Whether each supply has succeeded.
+    recorded: Vec<bool>,
 }
 
 /// Validators, and followers that get each block as soon as they fetch it.
@@ -28,6 +33,8 @@ struct Tree {
     net: Net,
     followers: Vec<Follower>,
     mail: VecDeque<(usize, Report)>,
+    /// May change each message on a follower's link, and says whether it arrives.
+    alter: fn(&mut Control) -> bool,
 }
 
 fn connection(follower: usize) -> PeerId {
@@ -36,7 +43,7 @@ fn connection(follower: usize) -> PeerId {
 
 impl Tree {
     fn new(net: Net) -> Self {
-        Self { net, followers: Vec::new(), mail: VecDeque::new() }
+        Self { net, followers: Vec::new(), mail: VecDeque::new(), alter: |_| true }
     }
 
     /// Starts a follower, and links it to those of its upstreams that run.
@@ -52,7 +59,13 @@ impl Tree {
         let mut members = Membership::new(net.now, &config, net.sets[0].clone(), net.slot);
         net.sets[1..].iter().for_each(|set| _ = members.add_epoch(set));
         let (custody, links) = (Custody::new(config, &members, net.now), Links::default());
-        self.followers.push(Follower { custody, members, upstreams: upstreams.into(), links });
+        self.followers.push(Follower {
+            custody,
+            members,
+            upstreams: upstreams.into(),
+            links,
+            recorded: Vec::new(),
+        });
         for (&upstream, number) in upstreams.iter().zip(0..) {
             if upstream < FIRST && !net.is_running(upstream) {
                 continue;
@@ -109,6 +122,7 @@ impl Tree {
                     Output::Live(Command::Fetch(fetch)) => {
                         self.mail.push_back((node, self.net.verdict(fetch.commitment.root())));
                     }
+                    Output::Recorded(_, is_kept) => it.recorded.push(is_kept),
                     Output::Disk(DiskJob::Save(save)) => {
                         let news = Input::Disk(DiskNews::Saved(save.id, Ok(())));
                         it.custody.handle(self.net.now, &it.members, news);
@@ -117,6 +131,7 @@ impl Tree {
                 }
             }
         }
+        sent.retain_mut(|(.., message)| (self.alter)(message));
         for (node, to, message) in sent {
             let (to, from) = match FollowerId::of(to).map(|id| id.0 as usize) {
                 Some(nth) => {
@@ -472,4 +487,33 @@ fn a_follower_does_not_wait_twice_for_an_upstream_that_ends_no_list() {
     tree.net.advance(10);
     tree.run(1);
     assert_eq!(tree.header(node, unknown()), Ok(None));
+}
+
+#[test]
+fn a_follower_that_starts_during_a_replay_hears_of_true_deletions_and_of_no_false_one() {
+    for (deleted, heard) in [(150, 150), (1_000_000, 0)] {
+        let mut tree = Tree::new(Net::new(4, 0, only_slots_count));
+        for _ in 0..25 {
+            tree.net.advance(10);
+            tree.net.run(1);
+        }
+        tree.net.slot = 10;
+        for node in 0..4 {
+            tree.net.restart(node);
+            tree.net.input(node, Input::Disk(DiskNews::DeletedBefore(deleted)));
+        }
+        // An upstream's last poll is often older than a new follower, which then cannot use it.
+        tree.alter = |message| {
+            if let Control::Lookup { message: Lookup::Summary { summary, .. } } = message {
+                summary.poll = None;
+            }
+            true
+        };
+        tree.run(10);
+        let relay = tree.follow(&[0, 1]);
+        for node in [relay, tree.follow(&[relay])] {
+            let Follower { custody, members, .. } = &tree.followers[node - FIRST];
+            assert_eq!(custody.retained(tree.net.now, members).deleted_before, heard);
+        }
+    }
 }

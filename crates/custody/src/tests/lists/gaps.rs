@@ -1,5 +1,7 @@
 //! What a node says while a header is out of its reach, and how soon it has the header afterwards.
 
+use swell_types::wire::repair::{Items, Ranges, Repair, Topic};
+use swell_types::wire::{Control, List};
 use swell_types::{Roster, Schedule, Slot, Told};
 
 use super::super::expiry::{named_and_published, restart_in};
@@ -487,5 +489,31 @@ fn many_joiners_have_the_old_sets_headers_within_seconds_though_none_lists_them(
             custody.custodian().facts(root, members).header.is_some()
         };
         assert!(net.run_until(2, |net| (2..7).all(|node| has_it(net, node))), "{slots}");
+    }
+}
+
+#[test]
+fn a_question_that_shows_a_block_from_before_the_start_has_the_askers_list_read_at_once() {
+    let mut net = Net::new(4, 0, |config| config.earliest_slot = Some(0));
+    let (root, slot) = (published(&mut net, 0..4), net.slot);
+    net.advance(5);
+    // The only holder's lists look empty, as if it were down.
+    net.tamper = |_, ends, message| {
+        if let Control::Repair { message: Repair::Page { items, .. } } = message
+            && let Items::Blocks { headers, .. } = items
+        {
+            headers.0.clear();
+        }
+        ends
+    };
+    (1..4).for_each(|node| net.stop(node));
+    (1..4).for_each(|node| net.wipe(node));
+    net.run(10);
+    net.tamper = |_, ends, _| ends;
+    net.pause(std::time::Duration::from_millis(1600));
+    for (named, is_read) in [(net.slot, false), (slot, true)] {
+        let ranges = Ranges { after: None, digests: List(vec![(named, [0; 8]), (0, [0; 8])]) };
+        net.send(0, 1, Repair::Compare { id: 0, topic: Topic::Blocks, ranges, pages: 1 });
+        assert_eq!(net.custodian(1).holdings.ledger.get(root).is_some(), is_read);
     }
 }
