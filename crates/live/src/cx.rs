@@ -1,4 +1,4 @@
-//! The context that every part is called with: the time, randomness, and a place for its results.
+//! The context that every part is called with: the time, randomness, the budget for repair, and a place for its results.
 
 use std::collections::VecDeque;
 
@@ -6,6 +6,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::explain::{Records, Step};
+use crate::repair::RepairBudget;
 use crate::seam::Report;
 use crate::signal::Signal;
 use crate::wire::Message;
@@ -20,6 +21,7 @@ pub(crate) struct Cx {
     pub rng: ChaCha8Rng,
     pub counters: Counters,
     pub records: Records,
+    pub repair: RepairBudget,
     /// The largest [scale](crate::Membership::scale) so far, by which the limits of followers and upstreams grow.
     pub scale: usize,
     /// The router empties this before it returns to the driver.
@@ -37,6 +39,7 @@ impl Cx {
             rng: ChaCha8Rng::from_seed(seed),
             counters: Counters::default(),
             records: Records::default(),
+            repair: RepairBudget::new(now),
             scale: 1,
             signals: VecDeque::new(),
             outputs: VecDeque::new(),

@@ -17,6 +17,7 @@ use crate::bucket::Bucket;
 use crate::cx::Cx;
 use crate::label::Label;
 use crate::peers::Peers;
+use crate::repair::Repair;
 use crate::signal::Seek;
 use crate::timing::OVERDUE;
 use crate::wire::{FRAMING_BYTES, Message};
@@ -105,6 +106,8 @@ pub(crate) struct HolderLookup {
     put_off: u32,
     /// Since when a wave for the whole block has found no budget, or no link with room.
     passed_over_at: Option<Time>,
+    /// Whether a tight [budget](crate::repair) has refused its last wave.
+    lacks_budget: bool,
     wave_at: Time,
     /// When it may next draw on the budget of overdue lookups.
     overdue_at: Time,
@@ -131,6 +134,7 @@ impl HolderLookup {
             waves: 0,
             put_off: 0,
             passed_over_at: None,
+            lacks_budget: false,
             wave_at: now,
             overdue_at: now + OVERDUE / 2,
             ends_at: now + LINGER,
@@ -160,6 +164,11 @@ impl HolderLookup {
     /// Whether every link has been asked, and has had a wave's time to answer.
     pub fn is_exhausted(&self) -> bool {
         self.is_exhausted
+    }
+
+    /// Whether links that may have the block are unasked for lack of CPU. Custody must not give it up meanwhile.
+    pub fn is_held_up(&self) -> bool {
+        self.lacks_budget && !self.is_exhausted
     }
 
     /// How often peers have been asked.
@@ -327,10 +336,16 @@ impl Holders {
             _ if seek.is_urgent => &mut self.urgent_budget,
             _ => &mut self.custody_budget,
         };
+        lookup.lacks_budget = false;
         if !seek.is_short || now < lookup.wave_at {
             return;
         }
         lookup.passed_over_at = lookup.passed_over_at.or(seek.is_urgent.then_some(now));
+        let kind = if seek.is_urgent { Repair::Lookup } else { Repair::CustodyLookup };
+        lookup.lacks_budget = !cx.repair.allows(now, kind);
+        if lookup.lacks_budget {
+            return;
+        }
         let is_spent = now < budget.free_at();
         if is_spent {
             budget = &mut self.overdue_budget;
@@ -356,21 +371,24 @@ impl Holders {
             || (lookup.waves > 0 && unasked.iter().all(|p| lookup.turns.contains_key(p)));
         let question = watch(label, &peers.members);
         let price = if is_spent { question.encoded_len() + FRAMING_BYTES } else { 1 };
+        let room = cx.repair.room(now, kind).map(|it| it.max(BACKLOG_PEERS));
         let ask = |&peer: &PeerId| peers.links.try_ask(cx, peer, question.clone(), seek.is_urgent);
         let is_brief = (is_backlog || !label.is_block()) && lookup.waves == 0;
         let most = if is_brief { BACKLOG_PEERS } else { first_wave << lookup.waves.min(2) };
+        let most = room.map_or(most, |room| room.min(most));
         let asked = Vec::from_iter(unasked.iter().copied().filter(ask).take(most));
+        cx.repair.spend(now, kind, asked.len());
         budget.spend(now, price * asked.len());
         // A peer that was asked as a lead has had the first wave.
         let is_wave = !asked.is_empty() || (lookup.waves == 0 && !lookup.asked.is_empty());
         lookup.waves += u32::from(is_wave);
         lookup.put_off += u32::from(!is_wave && !unasked.is_empty());
         lookup.passed_over_at.take_if(|_| !asked.is_empty() || unasked.is_empty());
-        lookup.wave_at = now + WAVE_GAP;
+        let patience = cx.repair.patience();
+        lookup.wave_at = now + WAVE_GAP + patience;
         for peer in asked {
-            lookup
-                .asked
-                .insert(peer, Asked::again_after(now, ASK_AGAIN * lookup.waves.div_ceil(4)));
+            let wait = ASK_AGAIN * lookup.waves.div_ceil(4) + patience;
+            lookup.asked.insert(peer, Asked::again_after(now, wait));
             lookup.turns.insert(peer, lookup.waves);
         }
     }
@@ -411,6 +429,7 @@ impl Holders {
         match lookup.asked.get_mut(&peer) {
             Some(asked) if !has_claimed => asked.wait = Some(WAVE_GAP),
             None if is_urgent
+                && cx.repair.take(cx.now, Repair::Lookup)
                 && peers.links.try_ask(cx, peer, watch(label, &peers.members), true) =>
             {
                 lookup.asked.insert(peer, Asked::again_after(cx.now, ASK_AGAIN));

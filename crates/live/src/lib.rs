@@ -21,6 +21,7 @@
 //! | `overlay` | contacts and subscriptions |
 //! | `links` | connections: acknowledgements, loss, ordered messages, dials |
 //! | `capacity` | what the uplink and the downlink carry, and the grants |
+//! | `repair` | the budget for all that is sent because something is late |
 //! | `scores` | the one record of how peers have behaved |
 //! | `serving` | the links of followers, and what each is still to be sent |
 //! | `follower` | at a follower, the links to its upstreams and the blocks that come over them |
@@ -49,6 +50,7 @@ mod ledbat;
 mod links;
 mod overlay;
 mod peers;
+mod repair;
 mod router;
 mod scores;
 mod serving;

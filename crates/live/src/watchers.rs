@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use swell_codec::Root;
 
 use crate::cx::Cx;
+use crate::repair::Repair;
 use crate::wire::Message;
 use crate::{BlockId, Dropped, IndexSet, PeerId};
 
@@ -92,6 +93,7 @@ impl Watchers {
             let count = chunks.len();
             for _ in 0..REPORTS_PER_PASS {
                 let due = watchers.iter().position(|&(_, told)| told < count);
+                let due = due.filter(|_| is_enough || cx.repair.take(cx.now, Repair::Progress));
                 let Some((peer, _)) = due.and_then(|at| watchers.remove(at)) else { break };
                 cx.send(peer, Message::Holding(id, chunks.clone()));
                 if !is_enough {

@@ -33,6 +33,11 @@ impl Bucket {
         self.set_rate(rate);
     }
 
+    /// Forgives whatever debt would still be left at this time.
+    pub fn forgive_after(&mut self, at: Time) {
+        self.free_at = self.free_at.min(at);
+    }
+
     /// When the bucket is next out of debt.
     #[inline]
     pub fn free_at(&self) -> Time {

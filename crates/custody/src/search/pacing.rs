@@ -70,6 +70,8 @@ pub struct Pacer {
     /// The last stranger that was dialled. They are dialled in turn, from a random start.
     last_dialled: Option<PeerId>,
     dialled_at: Time,
+    /// The questions that are left of this tick, if the node is short of CPU.
+    finds_left: Option<usize>,
 }
 
 impl Pacer {
@@ -82,6 +84,7 @@ impl Pacer {
         lacks: impl Fn(Root) -> bool,
     ) {
         let gain = if cx.links.is_capped { CAPPED_FINDS_PER_TICK } else { FINDS_PER_TICK };
+        self.finds_left = cx.links.search_budget.map(|it| it.finds);
         for budget in &mut self.budgets {
             budget.spent = budget.spent.saturating_sub(gain);
             budget.spent_on.retain(|_, spent| {
@@ -111,6 +114,8 @@ impl Pacer {
             let load =
                 it.requests.keys().filter_map(|peer| request_counts.get(peer).copied()).min();
             (
+                // Where questions are scarce, a new root would otherwise wait for a wave of every older one.
+                self.finds_left.is_some() && it.waves > 0,
                 is_repeat,
                 load.filter(|_| !is_repeat),
                 !is_repeat && it.client.is_none(),
@@ -137,6 +142,7 @@ impl Pacer {
         let budget = &self.budgets[usize::from(query.is_own())];
         let most = if cx.links.is_capped { MAX_FINDS / 4 } else { MAX_FINDS };
         budget.spent < most
+            && self.finds_left != Some(0)
             && links::has_room(link)
             && budget.spent_on.get(&link.peer).is_none_or(|&spent| spent < MAX_LINK_FINDS)
     }
@@ -144,6 +150,7 @@ impl Pacer {
     fn ask(&mut self, cx: &mut Cx, root: Root, query: &mut Query, peer: PeerId, scope: Scope) {
         let budget = &mut self.budgets[usize::from(query.is_own())];
         budget.spent += 1;
+        self.finds_left = self.finds_left.map(|left| left.saturating_sub(1));
         *budget.spent_on.entry(peer).or_default() += 1;
         query.on_asked(cx.now, peer);
         cx.send(peer, Lookup::Find { find: Find { root, stamp: cx.now.as_nanos(), scope } });
@@ -170,7 +177,7 @@ impl Pacer {
         }
         due.shuffle(cx.rng);
         due.sort_by_key(|&(sent_at, _)| sent_at);
-        let wave = FIRST_WAVE << query.waves.min(2);
+        let wave = (FIRST_WAVE << query.waves.min(2)).min(self.finds_left.unwrap_or(usize::MAX));
         query.first_asked_at.get_or_insert(cx.now);
         (query.waves, query.asked_at) = (query.waves.saturating_add(1), cx.now);
         due.into_iter().take(wave).for_each(|(_, peer)| self.ask(cx, root, query, peer, scope));
@@ -253,9 +260,10 @@ impl Pacer {
             None => cx.rng.random_range(0..open.len()),
         };
         open.rotate_left(start);
-        for peer in open.into_iter().take(count.min(cx.links.dial_budget)) {
+        let most = cx.links.search_budget.map_or(count, |it| it.dials.min(count));
+        for peer in open.into_iter().take(most.min(cx.links.dial_budget)) {
             (self.last_dialled, self.dialled_at) = (Some(peer), cx.now);
-            cx.command(Command::Dial(peer, span));
+            cx.command(Command::Scout(peer, span));
         }
     }
 }

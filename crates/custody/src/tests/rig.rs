@@ -567,7 +567,7 @@ impl Net {
                 }
             }
             Command::Keep(to, span) if is_linked(to) => self.dial(node, to.index(), span),
-            Command::Dial(to, span) => self.dial(node, to.index(), span),
+            Command::Dial(to, span) | Command::Scout(to, span) => self.dial(node, to.index(), span),
             Command::Stored(block, chunks) => _ = own.stored.insert(block.root(), chunks),
             Command::Fetch(fetch) => _ = own.fetches.insert(fetch.commitment.root(), *fetch),
             Command::Cancel(root) => _ = own.fetches.remove(&root),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use swell_codec::Root;
 use swell_custody::{DiskNews, Input};
-use swell_types::seam::Report;
+use swell_types::seam::{Report, SearchBudget};
 use swell_types::wire::lookup::{Find, Lookup, Reply, Scope};
 use swell_types::{Absence, Checked, Header, PeerId};
 
@@ -256,4 +256,17 @@ fn a_root_that_peers_have_long_forgotten_is_expired_if_its_slot_is_named() {
     net.run(4.0);
     assert_eq!(net.get(0, root(0), None, 2.0), Err(Absence::Missing));
     assert_eq!(net.get(0, root(0), Some(1), 2.0), Err(Absence::Expired));
+}
+
+#[test]
+fn a_search_keeps_to_a_tight_budget_and_still_reaches_every_validator() {
+    let mut net = Network::of(140);
+    net.search_budget = Some(SearchBudget { finds: 2, dials: 1 });
+    net.run(1.0);
+    net.handle(0, Input::Fetch(root(0), net.now + Duration::from_secs(60)));
+    let asked = |net: &Network| net.nodes.iter().filter(|it| !it.wanted.is_empty()).count();
+    net.run(5.0);
+    assert!((10..=42).contains(&asked(&net)), "{}", asked(&net));
+    net.run(45.0);
+    assert!(net.nodes[1..].iter().all(|it| !it.wanted.is_empty()), "{}", asked(&net));
 }

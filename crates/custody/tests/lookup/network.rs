@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use swell_codec::{Encoded, Root, Verdict};
 use swell_custody::{Custody, DiskJob, DiskNews, Input, Output, View};
-use swell_types::seam::{Command, Fetch, Link, Links, Report};
+use swell_types::seam::{Command, Fetch, Link, Links, Report, SearchBudget};
 use swell_types::wire::Control;
 use swell_types::wire::lookup::Lookup;
 use swell_types::wire::repair::{Repair, Sequel};
@@ -41,6 +41,7 @@ pub struct Network {
     /// Unless this is set, lists are empty and repair's other messages are dropped, so that only searches move blocks.
     pub repairs: bool,
     pub dial_budget: usize,
+    pub search_budget: Option<SearchBudget>,
     /// These nodes neither answer dials nor dial.
     pub deaf: BTreeSet<usize>,
     /// The roots that the lanes are bringing to every node.
@@ -118,6 +119,7 @@ impl Network {
             tamper: Box::new(|_, _, _| true),
             repairs: false,
             dial_budget: 16,
+            search_budget: None,
             deaf: BTreeSet::new(),
             arriving: Vec::new(),
             reports: VecDeque::new(),
@@ -309,6 +311,7 @@ impl Network {
                 Report::Tick(Links {
                     all,
                     dial_budget: self.dial_budget,
+                    search_budget: self.search_budget,
                     arriving: self.arriving.clone(),
                     ..Links::default()
                 }),
@@ -357,9 +360,9 @@ impl Network {
                     self.reports.push_back((to, Report::Message(self.peer(to, at), control)));
                 }
             }
-            Command::Dial(peer, _)
+            Command::Dial(peer, _) | Command::Scout(peer, _)
                 if self.deaf.contains(&at) || self.deaf.contains(&peer.index()) => {}
-            Command::Dial(peer, span) => {
+            Command::Dial(peer, span) | Command::Scout(peer, span) => {
                 self.nodes[at].dials += 1;
                 if self.has_address(peer.index()) && self.nodes[peer.index()].is_up {
                     self.link(at, peer.index(), self.now + span);

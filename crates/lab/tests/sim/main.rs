@@ -26,6 +26,7 @@ mod replies;
 mod scarce;
 mod seeds;
 mod shapes;
+mod shortages;
 mod simulator;
 mod streams;
 mod traffic;

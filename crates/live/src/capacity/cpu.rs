@@ -31,7 +31,7 @@ const DOUBLING_SPANS: f64 = 4.0;
 const STARVED_FOR: Duration = Duration::from_millis(1500);
 /// Optional work shrinks from [`HEAVY_LOAD`] on, and has this share of its budget left at [`FULL_LOAD`]. The floor keeps
 /// the defences against liars working on a host that is always busy.
-const LEAST_SHARE: f64 = 1.0 / 16.0;
+pub(crate) const LEAST_SHARE: f64 = 1.0 / 16.0;
 const FULL_LOAD: f64 = 0.9;
 
 /// Rates are in bytes a second.

@@ -44,6 +44,7 @@ use std::time::Duration;
 
 use self::controller::{Controller, Flow};
 use self::cpu::Cpu;
+pub(crate) use self::cpu::LEAST_SHARE as LEAST_CPU_SHARE;
 use self::gauge::Gauge;
 use self::grants::Grants;
 use self::prober::{MAX_HELPERS, Prober};

@@ -142,7 +142,6 @@ impl Capacity {
     }
 
     /// The share of its budget that optional work may use: 1 while the CPU has room, and a sixteenth when it is full.
-    #[allow(dead_code)]
     pub fn cpu_share(&self) -> f64 {
         self.cpu.share()
     }

@@ -14,6 +14,7 @@ use super::{Context, LEASE};
 use crate::cx::Cx;
 use crate::dispersal::{Asker, Request, counts, is_old, is_valid, receipt_of};
 use crate::quorum::is_large;
+use crate::repair::Repair;
 use crate::signal::Signal;
 use crate::wire::{Certify, List, Message, SignedReceipt};
 use crate::{
@@ -304,7 +305,9 @@ impl Search {
             let dialled =
                 lacking.into_iter().filter(|it| has_address(it) && links.is_dial_due(cx.now, *it));
             for signer in Vec::from_iter(dialled).into_iter().choose_multiple(&mut cx.rng, DIALS) {
-                cx.raise(Signal::Connect(signer, LEASE));
+                if links.pass_gate(cx, signer, Repair::Scout) {
+                    cx.raise(Signal::Connect(signer, LEASE));
+                }
             }
         }
     }

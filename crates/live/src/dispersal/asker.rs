@@ -8,6 +8,7 @@ use super::PACED_MESSAGES;
 use crate::cx::Cx;
 use crate::overlay::Contacts;
 use crate::peers::Peers;
+use crate::repair::Repair;
 use crate::signal::Signal;
 use crate::timing::HOUSEKEEPING;
 use crate::wire::Message;
@@ -65,6 +66,10 @@ impl Asker {
         contacts: &Contacts,
         peers: &Peers,
     ) -> Vec<Request> {
+        if self.attempts > 0 && !cx.repair.allows(cx.now, Repair::Receipts) {
+            self.ask_at = cx.now + HOUSEKEEPING;
+            return Vec::new();
+        }
         // A peer may have had no time to check the header, or not yet have been told whose slot it is.
         if self.attempts < 2 || self.attempts.is_multiple_of(2) {
             self.reminded = IndexSet::default();
@@ -113,11 +118,12 @@ impl Asker {
         }
         if self.attempts > 0 {
             requests.extend(self.choose_links(signers, peers));
+            cx.repair.spend(cx.now, Repair::Receipts, requests.len());
         }
         self.attempts += 1;
         // A collector has time to pass on half of a large lane.
         let rounds = epoch.lanes().members(0).len() / (2 * PACED_MESSAGES * Message::MAX_RECEIPTS);
-        self.ask_at = cx.now + RETRY.max(HOUSEKEEPING * rounds as u32);
+        self.ask_at = cx.now + RETRY.max(HOUSEKEEPING * rounds as u32) + cx.repair.patience();
         requests
     }
 

@@ -185,8 +185,10 @@ impl Fetches {
             chunks.add_all(env.stock.chunks(root));
             let checked = chunks.len();
             order.attempts.most_checked = order.attempts.most_checked.max(checked);
-            env.holders.get(root).into_iter().for_each(|lookup| chunks.add_all(lookup.offered()));
-            let is_queued = order.is_queued || is_held_up;
+            let lookup = env.holders.get(root);
+            lookup.into_iter().for_each(|lookup| chunks.add_all(lookup.offered()));
+            let is_queued =
+                order.is_queued || is_held_up || lookup.is_some_and(|it| it.is_held_up());
             let progress = Progress { checked, offered: chunks.len(), is_queued };
             if std::mem::replace(&mut order.reported, progress) != progress {
                 cx.report(Report::Progress(root, progress));

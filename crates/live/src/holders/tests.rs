@@ -327,3 +327,17 @@ fn the_budget_of_clients_grows_with_the_number_of_blocks() {
     let questions: usize = (0..150).map(|slot| seek_slot(&mut world, slot, URGENT).len()).sum();
     assert!(questions >= 4 * URGENT_QUESTIONS_PER_S as usize, "{questions}");
 }
+
+#[test]
+fn on_full_cores_waves_stay_small_reach_every_link_in_the_end_and_do_not_count_against_the_block() {
+    let mut world = World::linked(100);
+    world.fill_cores(Duration::ZERO);
+    world.exhaust(Repair::Lookup);
+    assert_eq!(seek_slot(&mut world, SLOT, URGENT), []);
+    assert!(lookup(&world).is_held_up());
+    assert!(!seek_slot(&mut world, SLOT - 1, CUSTODY).is_empty());
+    let waves = Vec::from_iter((0..60).map(|_| seek_after(&mut world, WAVE_GAP)));
+    assert!(waves.iter().all(|wave| wave.len() < FIRST_WAVE_PEERS), "{waves:?}");
+    assert_eq!(sorted(waves.concat().into_iter().take(99)), sorted((1..100).map(PeerId)));
+    assert!(!lookup(&world).is_held_up());
+}

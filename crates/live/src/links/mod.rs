@@ -28,6 +28,7 @@ pub(crate) use self::link::Link;
 pub(crate) use self::requests::Requests;
 use crate::bucket::Bucket;
 use crate::cx::Cx;
+use crate::repair::Repair;
 use crate::signal::{Shipment, Signal};
 use crate::wire::Message;
 use crate::{IndexSet, Output, PeerId, Time, scaled};
@@ -208,6 +209,14 @@ impl Links {
         self.get(peer)?.rtt()
     }
 
+    /// The median of what the links' recent round trips take beyond their least. A third of the peers cannot raise it.
+    pub fn queueing(&self) -> Duration {
+        let excess = |link: &Link| Some(link.recent_rtt()?.saturating_sub(link.rtt()?));
+        let mut all = Vec::from_iter(self.linked.iter().filter_map(|&it| excess(self.get(it)?)));
+        let middle = all.len().checked_sub(1).map(|last| last / 2);
+        middle.map_or(Duration::ZERO, |middle| *all.select_nth_unstable(middle).1)
+    }
+
     pub fn is_dialling(&self, peer: PeerId) -> bool {
         self.dials.get(&peer).is_some_and(|dial| dial.is_under_way)
     }
@@ -302,6 +311,12 @@ impl Links {
     pub fn scout(&mut self, cx: &mut Cx, peer: PeerId, span: Duration) {
         self.keep(cx.now, peer, span);
         self.request_dial(cx, peer, true);
+    }
+
+    /// The gate of every dial that this node can do without: true if the [budget](crate::repair) lets it go on to
+    /// [`connect`](Self::connect) or [`scout`](Self::scout). Only a dial that is due is paid for.
+    pub fn pass_gate(&self, cx: &mut Cx, peer: PeerId, kind: Repair) -> bool {
+        !self.is_dial_due(cx.now, peer) || cx.repair.take(cx.now, kind)
     }
 
     /// Starts a session. Any earlier one must have been [ended](Self::end_session).

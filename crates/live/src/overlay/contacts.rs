@@ -20,6 +20,7 @@ use super::cost::{CostModel, Tuning, quantile};
 use crate::cx::Cx;
 use crate::links::Links;
 use crate::network::Seat;
+use crate::repair::Repair;
 use crate::signal::Signal;
 use crate::wire::Load;
 use crate::{Epoch, PeerId, Time, bounded};
@@ -339,9 +340,20 @@ impl Contacts {
             Some(contact) => contact.until = contact.until.max(until),
             None => self.by_lane[lane].push(Contact { peer, until, drawn_until: Time::ZERO }),
         }
-        let signal =
-            if view.can_dial(cx.now, &self.epoch, peer) { Signal::Connect } else { Signal::Keep };
+        let dials = view.can_dial(cx.now, &self.epoch, peer)
+            && (self.is_deserted(lane, view) || view.links.pass_gate(cx, peer, Repair::Dial));
+        let signal = if dials { Signal::Connect } else { Signal::Keep };
         cx.raise(signal(peer, linger));
+    }
+
+    /// True if no contact in a lane is linked or being dialled. A dial to it is then not optional.
+    fn is_deserted(&self, lane: usize, view: &View) -> bool {
+        !self.of_lane(lane).any(|it| view.links.is_live(it) || view.links.is_dialling(it))
+    }
+
+    /// True if the budget would let a dial to a member of this lane go out now.
+    fn affords_dial(&self, cx: &Cx, lane: usize, view: &View) -> bool {
+        cx.repair.allows(cx.now, Repair::Dial) || self.is_deserted(lane, view)
     }
 
     /// Whether a member could serve as a contact now, or is being dialled.
@@ -417,7 +429,8 @@ impl Contacts {
     ) {
         let now = cx.now;
         let mut sample: Vec<_> = self.working_sample(now, lane, view).collect();
-        if *dials > 0 && (sample.len() < size || cx.rng.random_bool(RENEWAL_CHANCE)) {
+        let may_draw = *dials > 0 && self.affords_dial(cx, lane, view);
+        if may_draw && (sample.len() < size || cx.rng.random_bool(RENEWAL_CHANCE)) {
             let eligible = self.epoch.lanes().members(lane).iter().copied().filter(|&peer| {
                 self.is_core(peer)
                     && !sample.contains(&peer)
@@ -445,8 +458,9 @@ impl Contacts {
     pub(super) fn stranger(&self, cx: &mut Cx, lane: usize, view: &View) -> Option<PeerId> {
         let now = cx.now;
         let members = self.epoch.lanes().members(lane).iter().copied();
+        let may_dial = self.affords_dial(cx, lane, view);
         let strangers = members.filter(|&peer| {
-            view.can_dial(now, &self.epoch, peer)
+            (may_dial && view.can_dial(now, &self.epoch, peer))
                 || (view.links.is_live(peer) && !self.contains(peer))
         });
         let ranked = strangers.map(|peer| {

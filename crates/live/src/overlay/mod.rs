@@ -318,9 +318,20 @@ impl Overlay {
     /// Among many lanes, the number of links beyond which a new one may displace another. It has room for
     /// a whole lane and a whole sample.
     pub fn link_limit(&self) -> Option<usize> {
+        let limit = LINK_LIMIT.0.max(self.planned_links() + LINK_LIMIT.1);
+        self.contacts.has_many_lanes().then_some(limit)
+    }
+
+    /// The number of links from which a node that is short of CPU has only a trickle of optional dials, at any size.
+    pub fn link_ceiling(&self) -> usize {
+        let contacts = self.contacts.cost().tuning.contacts as usize;
+        self.planned_links() + contacts * self.contacts.lane_count()
+    }
+
+    /// The links to a whole lane and a whole sample.
+    fn planned_links(&self) -> usize {
         let lanes = self.contacts.epoch().lanes();
-        let needed = lanes.members(0).len() + self.full_sample_size() * (lanes.count() - 1);
-        self.contacts.has_many_lanes().then_some(LINK_LIMIT.0.max(needed + LINK_LIMIT.1))
+        lanes.members(0).len() + self.full_sample_size() * (lanes.count() - 1)
     }
 
     /// Whether any contact of another lane is still kept as part of a sample.

@@ -1,13 +1,15 @@
 //! The peers that take this node's lane from it, and the reports of load by which they choose it.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::View;
 use super::contacts::Contacts;
 use super::providers::INSIST;
 use crate::cx::Cx;
+use crate::repair::Repair;
 use crate::wire::{Load, Message};
-use crate::{PeerId, Time};
+use crate::{IndexSet, PeerId, Time};
 
 /// The least time between two reports to every link. Every second housekeeping can send one.
 const REPORT_GAP: Duration = Duration::from_millis(450);
@@ -29,6 +31,8 @@ pub(super) struct Subscribers {
     is_reserved: bool,
     reported: Load,
     reported_at: Time,
+    /// The links that a tight budget has yet to let hear of the last change, in turn. There is one entry for each at most.
+    untold: VecDeque<PeerId>,
 }
 
 impl Subscribers {
@@ -141,10 +145,18 @@ impl Subscribers {
             self.reported = load;
             self.reported_at = cx.now;
             let is_for_all = is_urgent || old.uplink_kb_per_s == 0;
-            for peer in view.links.live().filter(|&peer| is_for_all || view.links.is_kept_by(peer))
-            {
-                cx.send(peer, Message::Load(load));
+            let peers = view.links.live().filter(|&it| is_for_all || view.links.is_kept_by(it));
+            if is_for_all {
+                self.untold.clear();
+                return peers.for_each(|peer| cx.send(peer, Message::Load(load)));
             }
+            self.untold.retain(|&peer| view.links.is_live(peer));
+            let waiting = IndexSet::from_iter(self.untold.iter().map(|peer| peer.0));
+            self.untold.extend(peers.filter(|peer| !waiting.contains(peer.0)));
+        }
+        while let Some(peer) = self.untold.pop_front_if(|_| cx.repair.take(cx.now, Repair::Report))
+        {
+            cx.send(peer, Message::Load(load));
         }
     }
 

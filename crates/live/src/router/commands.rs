@@ -10,9 +10,11 @@ use super::Live;
 use crate::explain::{Origin, Step};
 use crate::membership::Turn;
 use crate::quorum;
+use crate::repair::Repair;
 use crate::seam::Command;
 use crate::signal::Signal;
-use crate::wire::Message;
+use crate::wire::lookup::Lookup;
+use crate::wire::{Control, Message};
 use crate::{BlockId, Checked, FollowerId, Header, IndexSet, Offence, PeerId, Time};
 
 /// So many starting nodes dial a hub in a second. Each keeps its link for about two.
@@ -25,8 +27,18 @@ impl Live {
     pub fn obey(&mut self, now: Time, command: Command) {
         self.cx.now = now;
         match command {
-            Command::Send(peer, message) => self.send_to_any(peer, Message::Control(message)),
+            Command::Send(peer, message) => {
+                if let Control::Lookup { message: Lookup::Find { .. } } = *message {
+                    self.cx.repair.spend(now, Repair::Search, 1);
+                }
+                self.send_to_any(peer, Message::Control(message))
+            }
             Command::Dial(peer, span) => self.dial(peer, span),
+            Command::Scout(peer, span) => {
+                if self.peers.links.pass_gate(&mut self.cx, peer, Repair::Scout) {
+                    self.dial(peer, span);
+                }
+            }
             Command::Keep(peer, span) => {
                 if self.peers.links.get(peer).is_some() {
                     self.peers.links.keep(now, peer, span);

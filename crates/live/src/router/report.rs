@@ -8,6 +8,7 @@ use super::{HOUSEKEEPING, Live};
 use crate::explain::Explanation;
 use crate::links::Link;
 use crate::overlay::Advice;
+use crate::repair::Repair;
 use crate::transfers::Verified;
 use crate::{
     AheadError, BYTES_PER_MBIT, BlockId, BlockState, BlockStatus, Counters, LaneStatus, Membership,
@@ -81,11 +82,15 @@ impl Live {
         // One dial may always wait for room, or the overlay could take all that a cap allows.
         let least = usize::from(self.waiting_dials.is_empty() || links.scout_room() > 0);
         let dials = ((bytes / HANDSHAKE_BYTES) as usize).min(links.scout_room()).max(least);
+        let room = |kind| self.cx.repair.room(self.cx.now, kind);
         seam::Links {
             all,
             of_trees,
             are_stand_ins: false,
             dial_budget: if self.is_follower() { 0 } else { dials },
+            search_budget: room(Repair::Search)
+                .zip(room(Repair::Scout))
+                .map(|(finds, dials)| seam::SearchBudget { finds, dials }),
             is_capped: self.egress.is_capped(),
             spare_rate: self.egress.spare_rate(self.cx.now),
             arriving: self.transfers.arriving().chain(self.follower.arriving()).collect(),

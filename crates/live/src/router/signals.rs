@@ -91,7 +91,9 @@ impl Live {
                     self.transfers.on_lost(peer, shipment);
                 }
             }
-            Signal::Service(peer, service) => self.peers.scores.observe(now, peer, service),
+            Signal::Service(peer, service) => {
+                self.peers.scores.observe(now, peer, cx.repair.excuse(now, service))
+            }
             Signal::Offence(peer, offence) => {
                 cx.counters.offences.add(offence, 1);
                 if self.peers.scores.ban(now, peer) {

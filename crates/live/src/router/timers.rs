@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use swell_codec::Root;
+use swell_codec::{PACKET_CHUNK_BYTES, Root};
 
 use super::subjects::Subjects;
 use super::{HOUSEKEEPING, Live, TICK};
@@ -15,6 +15,7 @@ use crate::egress::{ControlPacket, Pace};
 use crate::explain::Step;
 use crate::membership::Turn;
 use crate::peers::Peers;
+use crate::repair::Conditions;
 use crate::seam::Report;
 use crate::signal::{Shipment, Signal};
 use crate::transfers::Outgoing;
@@ -128,8 +129,14 @@ impl Live {
         self.fetches.on_tick(&self.transfers);
     }
 
+    /// How long the present tick has been due.
+    fn lateness(&self) -> Duration {
+        self.cx.now - self.timers.tick_at.min(self.timers.housekeeping_at)
+    }
+
     fn tick_capacity(&mut self) {
         let now = self.cx.now;
+        let lateness = self.lateness();
         let is_loaded = self.transfers.is_loaded(now, env!(self));
         let Peers { members, links, capacity, .. } = &mut self.peers;
         let epoch = members.current_epoch();
@@ -159,7 +166,7 @@ impl Live {
             is_capped: self.egress.is_capped(),
             is_held_back: self.egress.is_held_back(),
             has_backlog: self.egress.has_backlog(),
-            lateness: now - self.timers.tick_at.min(self.timers.housekeeping_at),
+            lateness,
         };
         capacity.tick(&mut self.cx, &view);
         links.set_fast_and_local(capacity.is_fast_and_local());
@@ -169,6 +176,7 @@ impl Live {
         let now = self.cx.now;
         self.timers.housekeeping_at = now + HOUSEKEEPING;
         self.cx.shrink();
+        self.review_repair();
         self.prune_catalog();
         self.close_unadmitted();
         self.close_incompatible();
@@ -227,6 +235,20 @@ impl Live {
         }
         self.report_progress();
         self.cx.report(Report::Tick(self.links()));
+    }
+
+    fn review_repair(&mut self) {
+        let Peers { members, links, capacity, .. } = &self.peers;
+        let useful = [Purpose::Seed, Purpose::Copy, Purpose::Relay, Purpose::Repair];
+        let bytes: u64 = useful.map(|it| self.cx.counters.received_bytes.get(it)).iter().sum();
+        let ceiling = self.overlays.of(members.current_epoch()).link_ceiling();
+        let conditions = Conditions {
+            cpu_share: capacity.cpu_share(),
+            pieces: bytes / PACKET_CHUNK_BYTES as u64,
+            queueing: if self.cx.repair.is_tight() { links.queueing() } else { Duration::ZERO },
+            has_enough_links: links.linked().len() >= ceiling,
+        };
+        self.cx.repair.review(self.cx.now, conditions);
     }
 
     /// Forgets what has been sent of the roots that this node no longer has.

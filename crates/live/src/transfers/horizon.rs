@@ -15,6 +15,7 @@ use super::memory::{LIVE_FOR, Memory};
 use super::scheduler::{self, DEADLINE, Order, pace, time_at};
 use super::transfer::Transfer;
 use crate::cx::Cx;
+use crate::repair::Repair;
 use crate::signal::Alias;
 use crate::tunable::{millis, tunable};
 use crate::wire::Message;
@@ -56,7 +57,10 @@ impl Horizon {
         tunings: (Tuning, scheduler::Tuning),
         env: &Env,
     ) -> Vec<Alias> {
-        let queue = pressed(memory, order, tunings, env);
+        let queue = match cx.repair.allows(cx.now, Repair::Horizon) {
+            true => pressed(memory, order, tunings, env),
+            false => Vec::new(),
+        };
         let mut named = BTreeMap::new();
         for peer in queue.last().map_or(Vec::new(), |last| senders(last, memory, env)) {
             if let Some(rtt) = env.peers.links.get(peer).and_then(|link| link.recent_rtt()) {
@@ -69,6 +73,8 @@ impl Horizon {
             cx.send(peer, Message::Reserve(block, false));
         }
         for (&peer, &block) in named.iter().filter(|&(peer, it)| self.0.get(peer) != Some(it)) {
+            // Its end takes a second message.
+            cx.repair.spend(cx.now, Repair::Horizon, 2);
             cx.send(peer, Message::Reserve(block, true));
         }
         self.0 = named;

@@ -509,8 +509,9 @@ impl Transfer {
                 return self.stop_fetching(cx, env);
             }
             (State::Fetching(fetcher), Some(window)) => {
-                let has_window =
-                    window.bytes >= self.held.layout().chunk_bytes() && window.tokens > 0.0;
+                let has_window = window.bytes >= self.held.layout().chunk_bytes()
+                    && window.tokens > 0.0
+                    && fetcher.may_request(cx);
                 fetcher.tick(cx, &self.held, window, env);
                 // It has not stalled if it is only waiting: at its holders, or for its turn to ask them.
                 let is_asking = fetcher.requests().next().is_some();

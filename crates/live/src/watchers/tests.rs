@@ -51,3 +51,13 @@ fn a_peer_watches_only_so_many_roots_and_a_pass_looks_at_only_so_many() {
     world.effects();
     assert_eq!([(); 3].map(|()| told(&mut world, &mut watchers, 1).len()), [512, 512, 0]);
 }
+
+#[test]
+fn a_spent_budget_keeps_back_news_of_gains_but_not_of_enough_chunks() {
+    let (mut world, mut watchers) = (World::new(2), Watchers::default());
+    watch(&mut world, &mut watchers, 1, 0);
+    world.fill_cores(ms(0));
+    world.exhaust(Repair::Progress);
+    let rounds = [5, 32].map(|count| told(&mut world, &mut watchers, count));
+    assert_eq!(rounds, [vec![], vec![1]]);
+}

@@ -17,6 +17,8 @@ pub enum Command {
     Send(PeerId, Box<Control>),
     /// Keep a link to this validator for this long. Dial if there is none, subject to back-off.
     Dial(PeerId, Duration),
+    /// Dial a stranger for a search, if the node can afford that. Otherwise it is the same as [`Dial`](Self::Dial).
+    Scout(PeerId, Duration),
     /// Keep the link to this peer for this long, if there is one.
     Keep(PeerId, Duration),
     /// The peer has done something that no honest peer does.

@@ -4,4 +4,4 @@ mod command;
 mod report;
 
 pub use command::{Command, Fetch, Goal, Priority, Standing};
-pub use report::{Link, Links, Progress, Report};
+pub use report::{Link, Links, Progress, Report, SearchBudget};

@@ -58,6 +58,8 @@ pub struct Links {
     pub are_stand_ins: bool,
     /// How many more dials the uplink and the proposer's cap allow before the next tick.
     pub dial_budget: usize,
+    /// What searches may do before the next tick, if the node is short of CPU.
+    pub search_budget: Option<SearchBudget>,
     /// True while the proposer's cap leaves little room for messages.
     pub is_capped: bool,
     /// The bytes a second of upkeep that followers' wishes may take: their share, or all that this node leaves unused.
@@ -87,6 +89,15 @@ impl Links {
     pub fn heard_at(&self, peer: PeerId) -> Option<Time> {
         self.heard.binary_search_by_key(&peer, |it| it.0).ok().map(|at| self.heard[at].1)
     }
+}
+
+/// The part of the budget for repair that is left to searches.
+#[derive(Clone, Copy, Debug)]
+pub struct SearchBudget {
+    /// How many questions they may send.
+    pub finds: usize,
+    /// How many strangers they may dial.
+    pub dials: usize,
 }
 
 /// One link.

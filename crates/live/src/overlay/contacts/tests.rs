@@ -185,3 +185,17 @@ fn members_outside_the_core_are_drawn_too() {
     rig.world.link(members.clone());
     assert_eq!(strangers(&mut rig), sorted(members));
 }
+
+#[test]
+fn a_spent_budget_allows_a_dial_only_to_a_lane_that_has_no_contact() {
+    let mut rig = Rig::large(validators(0..16));
+    rig.world.fill_cores(Duration::ZERO);
+    rig.world.exhaust(Repair::Dial);
+    let first = widen(&mut rig, 3);
+    assert_eq!(first.len(), 1);
+    rig.world.link(first);
+    assert_eq!(widen(&mut rig, 3), []);
+    rig.world.wait(Duration::from_secs(1));
+    assert_eq!(widen(&mut rig, 3).len(), 1);
+    assert_eq!(widen(&mut rig, 3), []);
+}

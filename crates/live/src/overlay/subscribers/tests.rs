@@ -172,3 +172,20 @@ fn a_node_that_proposes_next_says_at_once_that_it_offers_nothing_and_takes_no_ne
     assert_eq!(reports(&mut rig, NANO, Turn::Far), 15);
     assert_eq!(load(&rig).uplink_kb_per_s, rig.usual_load().uplink_kb_per_s);
 }
+
+#[test]
+fn on_full_cores_links_hear_of_changes_in_turn_and_of_a_reserved_uplink_at_once() {
+    let mut rig = Rig::mesh(64);
+    assert_eq!(reports(&mut rig, NANO, Turn::Far), 63);
+    rig.world.fill_cores(Duration::ZERO);
+    let mut told = Vec::new();
+    for backlog_s in 1..=20 {
+        rig.world.overlays.set_backlog(Duration::from_secs(backlog_s), false);
+        rig.world.wait(REPORT_GAP);
+        let round = pick!(rig.tend(Turn::Far).sent(), (peer, Message::Load(_)) => *peer);
+        assert!(round.len() < 16, "{round:?}");
+        told.extend(round);
+    }
+    assert_eq!(sorted(told.into_iter().take(63)), sorted((1..64).map(PeerId)));
+    assert_eq!(reports(&mut rig, NANO, Turn::Next), 63);
+}

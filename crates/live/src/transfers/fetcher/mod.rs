@@ -106,6 +106,8 @@ pub(super) struct Fetcher {
     others_heard_at: Time,
     /// True if the last tick gave the downlink to other blocks.
     is_paused: bool,
+    /// When it began, or last asked for chunks by name.
+    requested_at: Time,
 }
 
 impl Fetcher {
@@ -129,6 +131,7 @@ impl Fetcher {
             sparing: Sparing::default(),
             others_heard_at: cx.now + PROPOSER_WAIT,
             is_paused: false,
+            requested_at: cx.now,
         }
     }
 
@@ -396,7 +399,10 @@ impl Fetcher {
     pub fn tick(&mut self, cx: &mut Cx, held: &Verified, window: &mut Window, env: &Env) {
         self.is_paused = false;
         let is_sought = self.may_ask_by_name(held, env);
-        if self.follows_lanes() && is_sought && self.has_stalled(cx.now, held) {
+        if self.follows_lanes()
+            && is_sought
+            && self.has_stalled(cx.now.before(cx.repair.patience()), held)
+        {
             self.leave_lanes(cx);
         } else if !self.follows_lanes() && !is_sought {
             return;
@@ -408,7 +414,10 @@ impl Fetcher {
             return lanes.tick(cx, held, &view_for(lanes, env));
         }
         let is_asking = !self.requests.is_empty();
-        self.rescue.iter_mut().for_each(|it| it.review(cx.now, held, window, is_asking));
+        // A fetch that waits for the budget is not starved by its holders.
+        let room = Window { bytes: if self.may_request(cx) { window.bytes } else { 0 }, ..*window };
+        let room = if is_asking { &*window } else { &room };
+        self.rescue.iter_mut().for_each(|it| it.review(cx.now, held, room, is_asking));
         self.check_deadlines(cx, held, window, env);
         let lookup = env.holders.get(self.id().root);
         let is_short = match lookup {

@@ -9,6 +9,7 @@ use super::{Fetcher, MIN_BATCH, Request, Window, peer_is_proposer};
 use crate::cx::Cx;
 use crate::egress::can_refer;
 use crate::holders::HolderLookup;
+use crate::repair::Repair;
 use crate::signal::{Goal, Service, Signal};
 use crate::transfers::env::Env;
 use crate::transfers::verified::Verified;
@@ -22,10 +23,30 @@ pub(super) const SILENCE: Duration = Duration::from_millis(500);
 pub(super) const BATCH_TIME: Duration = Duration::from_secs(2);
 /// Live blocks excuse a holder for this long, which is a block's deadline. They may never pause.
 pub(super) const MAX_EXCUSE: Duration = Duration::from_secs(2);
+/// However tight the budget is, each fetch may ask one holder this often. A liar's decoy could otherwise take all of it.
+pub(super) const LONGEST_PAUSE: Duration = Duration::from_millis(1500);
 
 type Claims<'a> = Vec<(PeerId, &'a IndexSet)>;
 
 impl Fetcher {
+    /// True if the [budget](crate::repair) lets this fetch ask a holder now.
+    pub fn may_request(&self, cx: &Cx) -> bool {
+        cx.repair.allows(cx.now, Repair::Request) || cx.now - self.requested_at >= LONGEST_PAUSE
+    }
+
+    /// Asks a holder for chunks, at the budget's cost.
+    pub(super) fn send_request(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        chunks: IndexSet,
+        held: &Verified,
+    ) {
+        cx.repair.spend(cx.now, Repair::Request, 1);
+        self.requested_at = cx.now;
+        cx.send(peer, held.want(self.id(), chunks));
+    }
+
     pub(super) fn check_deadlines(
         &mut self,
         cx: &mut Cx,
@@ -43,13 +64,15 @@ impl Fetcher {
                 cx.raise(Signal::Service(peer, Service::Delivered));
                 return false;
             }
-            let rtt = env.peers.links.rtt(peer).unwrap_or_default();
+            let rtt =
+                env.peers.links.get(peer).map_or(Duration::ZERO, |it| cx.repair.round_trip(it));
             request.is_trusted &= cx.now - request.asked_at <= slow_after + rtt;
             if is_yielding && cx.now - request.asked_at < MAX_EXCUSE {
                 request.heard_at = cx.now;
                 request.late_at = cx.now + BATCH_TIME;
             }
-            let is_late = cx.now - request.heard_at > SILENCE + rtt * 2 || cx.now > request.late_at;
+            let is_late = cx.now - request.heard_at > SILENCE + rtt * 2
+                || cx.now > request.late_at + cx.repair.patience();
             if is_late {
                 debug!(block = ?id, ?peer, "a holder is late");
                 cx.send(peer, Message::Stop(id));
@@ -118,7 +141,9 @@ impl Fetcher {
             !is_slow && claim.first_common(&open).is_some()
         });
         let sought = needed.min((window.bytes / layout.chunk_bytes()) as u32);
-        let batch = sought.div_ceil(trusted.len().max(1) as u32).max(MIN_BATCH);
+        // A tight budget asks fewer holders for more each.
+        let most = cx.repair.room(cx.now, Repair::Request).unwrap_or(usize::MAX);
+        let batch = sought.div_ceil(trusted.len().min(most).max(1) as u32).max(MIN_BATCH);
         let slot = self.label.slot();
         let duty = LazyCell::new(|| env.peers.members.duty(slot, layout));
         for (peer, claim) in trusted {
@@ -201,7 +226,9 @@ impl Fetcher {
         env: &Env,
     ) {
         let is_old = self.label.slot() < *env.peers.members.live_slots().start();
-        let must_wait = window.tokens <= 0.0 || (is_old && env.peers.links.is_congested(peer));
+        let must_wait = window.tokens <= 0.0
+            || !self.may_request(cx)
+            || (is_old && env.peers.links.is_congested(peer));
         if chunks.is_empty() || self.is_drawn_on(peer) || self.sparing.spares(peer) || must_wait {
             return;
         }
@@ -225,6 +252,6 @@ impl Fetcher {
         request.late_at = now + BATCH_TIME;
         request.is_trusted = is_trusted;
         cx.raise(Signal::Keep(peer, env.peers.links.linger()));
-        cx.send(peer, held.want(self.id(), chunks));
+        self.send_request(cx, peer, chunks, held);
     }
 }

@@ -13,6 +13,7 @@ use rand::seq::SliceRandom;
 use super::{Fetcher, MIN_BATCH, Window, peer_is_proposer};
 use crate::cx::Cx;
 use crate::holders::HolderLookup;
+use crate::repair::Repair;
 use crate::signal::Goal;
 use crate::transfers::env::Env;
 use crate::transfers::scheduler::DEADLINE;
@@ -174,19 +175,20 @@ impl Fetcher {
         let (deficit, duty) =
             (self.deficit(held), env.peers.members.duty(self.label.slot(), layout));
         // Where holders are few or far, earning the window would take many round trips.
-        let equal_part = room.min(deficit) / claims.len().max(1) as u32;
+        let most = cx.repair.room(cx.now, Repair::Request).unwrap_or(usize::MAX);
+        let equal_part = room.min(deficit) / claims.len().min(most).max(1) as u32;
         for (peer, claim) in claims {
             let owed = self.requests.get(&peer).map_or(0, |request| request.chunks.len());
             let credit = rescue.credit(peer).min(room);
-            if room == 0 || (credit == 0 && trials == 0) {
+            if room == 0 || !self.may_request(cx) || (credit == 0 && trials == 0) {
                 continue;
             }
             // An honest holder drops a request in silence, when a quota is spent or a table is full.
             if let Some(request) = self.requests.get(&peer).filter(|_| credit == 0) {
                 let tried_at = rescue.tried.entry(peer).or_default();
-                if cx.now - request.asked_at.max(*tried_at) >= CHECK {
+                if cx.now - request.asked_at.max(*tried_at) >= CHECK + cx.repair.patience() {
                     *tried_at = cx.now;
-                    cx.send(peer, held.want(self.id(), request.chunks.clone()));
+                    self.send_request(cx, peer, request.chunks.clone(), held);
                 }
                 continue;
             }

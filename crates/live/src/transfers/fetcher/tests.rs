@@ -1,6 +1,7 @@
-use super::requests::{BATCH_TIME, MAX_EXCUSE, SILENCE};
+use super::requests::{BATCH_TIME, LONGEST_PAUSE, MAX_EXCUSE, SILENCE};
 use super::*;
 use crate::fixture::*;
+use crate::repair::Repair;
 
 const OLD: u64 = SLOT - 20;
 const K: u32 = 512;
@@ -484,4 +485,28 @@ fn a_request_that_is_called_off_returns_its_tokens() {
     let mut window = Window { bytes: 0, tokens: 0.0, is_yielding, may_hedge, slow };
     rig.world.call(|cx, env| rig.fetcher.tick(cx, &rig.held, &mut window, env));
     assert_eq!(window.tokens as u64, rig.block.layout().block_bytes());
+}
+
+#[test]
+fn a_spent_budget_still_lets_each_fetch_ask_one_holder_for_all_now_and_then() {
+    let mut rig = Rig::from(&[A, B, C]);
+    let mut after = |wait| {
+        rig.world.wait(wait);
+        rig.world.fill_cores(Duration::ZERO);
+        rig.world.exhaust(Repair::Request);
+        sizes(&rig.tick())
+    };
+    assert_eq!(after(LONGEST_PAUSE - NANO), []);
+    assert_eq!(after(NANO), [(A, K)]);
+}
+
+#[test]
+fn on_full_cores_a_holder_is_late_only_once_its_answer_could_have_been_read() {
+    let (mut rig, queueing) = (Rig::from(&[A]), ms(400));
+    rig.world.fill_cores(queueing);
+    rig.tick();
+    rig.world.wait(SILENCE + 2 * queueing);
+    assert_eq!(rig.tick().stopped(), []);
+    rig.world.wait(NANO);
+    assert_eq!(rig.tick().stopped(), [A]);
 }

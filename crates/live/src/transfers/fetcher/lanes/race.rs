@@ -7,6 +7,7 @@ use tracing::debug;
 use super::{Challenger, Lane, LaneMonitor, Mark, NOISE, Showing, View};
 use crate::cx::Cx;
 use crate::explain::{Step, Trouble};
+use crate::repair::Repair;
 use crate::signal::{Demand, Signal};
 use crate::transfers::downlink::REQUEST_LIFE;
 use crate::transfers::verified::Verified;
@@ -34,6 +35,9 @@ impl LaneMonitor {
     /// Asks other contacts in a troubled lane what they hold: all of them now and then, and a new one
     /// at once. It looks for more if there are too few.
     pub(super) fn query(&mut self, cx: &mut Cx, at: usize, trouble: Trouble, view: &View) {
+        if !cx.repair.allows(cx.now, Repair::Race) {
+            return;
+        }
         // Unless other lanes flow, the proposer may be dead, and everybody would dial ahead in every lane.
         let (brought, owed) = self.account(at, cx.now.before(self.grace), |it| it.shown, view);
         let is_outrun = brought + self.noise < self.tuning.lagging * owed;
@@ -52,6 +56,7 @@ impl LaneMonitor {
         for &peer in untried.iter().chain(tried.first()) {
             if !lane.queried.contains(&peer) {
                 lane.queried.push(peer);
+                cx.repair.spend(cx.now, Repair::Race, 1);
                 cx.send(peer, Message::Query(self.block));
             }
         }
@@ -70,7 +75,7 @@ impl LaneMonitor {
             cx.raise(Signal::NeedContacts { epoch: self.epoch.first_slot(), lane: at, count });
         }
         lane.attempts += 1;
-        lane.query_at = cx.now + QUERY_GAP * lane.attempts.div_ceil(3);
+        lane.query_at = cx.now + QUERY_GAP * lane.attempts.div_ceil(3) + cx.repair.patience();
     }
 
     /// A member has said what it holds.
@@ -127,6 +132,7 @@ impl LaneMonitor {
                     .take(most as usize + NOISE as usize)
                     .collect();
             }
+            cx.repair.spend(now, Repair::Race, 1);
             cx.send(peer, held.want(self.block, missing));
         }
     }
@@ -136,6 +142,7 @@ impl LaneMonitor {
         let lane = &self.lanes[at];
         if lane.trouble == Some(Trouble::NoSource)
             && lane.challengers.is_empty()
+            && cx.repair.allows(cx.now, Repair::Race)
             && let Some(peer) = self.next_member(cx, at, held.layout().block_bytes(), view)
         {
             self.lanes[at].claims.push_back((peer, IndexSet::EMPTY));
