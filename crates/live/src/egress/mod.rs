@@ -62,6 +62,9 @@ tunable! {
 /// Splitting a piece for a narrow path adds less than one part in this many.
 const FRAGMENT_PART: usize = 8;
 
+/// Late wake-ups lengthen the queue by this much at most. Routers that hold less are rare.
+const MAX_LATE_QUEUE: Duration = Duration::from_millis(60);
+
 /// How hard a piece may press on the uplink.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Pace {
@@ -82,6 +85,8 @@ pub(crate) struct Egress {
     /// Mirrors the queue in front of the uplink, so that the choice of what goes next is made here,
     /// and not by a router that drops.
     queue: Bucket,
+    /// How late the driver now wakes for lack of CPU. Every pace may queue that much more.
+    late_by: Duration,
     /// The operator's limit on the uplink, in bytes a second.
     ceiling: Option<f64>,
     /// The queue that there would be if the uplink carried that. Pieces that keep the other full would stop a train.
@@ -112,7 +117,7 @@ impl Egress {
                 (self.queue.free_at().max(self.scavenger.free_at()), self.tuning.scavenger_queue_ms)
             }
         };
-        (free_at, millis(most_ms))
+        (free_at, millis(most_ms) + self.late_by)
     }
 
     /// True while a cap governs how this block is sent, so that its account must stay.
@@ -148,7 +153,7 @@ impl Egress {
     /// When it is worth waking up for a piece, since a burst of them can go.
     pub fn room_at(&self, pace: Pace) -> Time {
         let (free_at, most) = self.queue_of(pace);
-        free_at.before(most - most.min(millis(self.tuning.queue_ms)) / 2)
+        free_at.before(most - most.min(millis(self.tuning.queue_ms) + self.late_by) / 2)
     }
 
     /// The credits that bind a transfer: its own block's, and then the newest of its root.
@@ -267,6 +272,7 @@ impl Egress {
         Self {
             tuning,
             queue: Bucket::new(send_rate, Duration::ZERO),
+            late_by: Duration::ZERO,
             ceiling: None,
             ceiling_queue: Bucket::new(send_rate, Duration::ZERO),
             control: Control::new(now, send_rate),
@@ -292,6 +298,12 @@ impl Egress {
         self.review_items(now);
         self.cap.review(now);
         self.draws.forget_fetches(now);
+    }
+
+    /// Takes in how late a tick has run for lack of CPU. A thread that waits 50 ms for a core at each turn would
+    /// otherwise use a quarter of its uplink, and the backlog that this leaves keeps the cores full.
+    pub fn on_late_tick(&mut self, lateness: Duration) {
+        self.late_by = (3 * self.late_by + (2 * lateness).min(MAX_LATE_QUEUE)) / 4;
     }
 
     /// Takes in what the uplink is believed to carry, and the queue in front of it.

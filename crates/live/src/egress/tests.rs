@@ -676,3 +676,22 @@ fn a_follower_keeps_a_share_beside_a_validator_that_takes_all_it_can() {
     }
     assert!(sent[1] > 20_000 && sent[0] > 2 * sent[1], "{sent:?}");
 }
+
+#[test]
+fn a_driver_that_wakes_late_for_lack_of_cpu_still_fills_the_uplink() {
+    let (mut rig, gap) = (Rig::new(RATE), ms(50));
+    let mut used_share = |lateness| {
+        let mut bytes = 0;
+        for _ in 0..100 {
+            rig.wait(gap, true);
+            rig.egress.on_late_tick(lateness);
+            while rig.egress.has_room(rig.world.now(), Pace::Live) {
+                rig.piece(OTHER, PIECE_BYTES);
+                bytes += PIECE_BYTES;
+            }
+        }
+        bytes as f64 / RATE / (100 * gap).as_secs_f64()
+    };
+    assert!((0.95..1.02).contains(&used_share(gap / 2)));
+    assert!(used_share(Duration::ZERO) < 0.3, "the longer queue must end with the shortage");
+}

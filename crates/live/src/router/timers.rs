@@ -101,6 +101,8 @@ impl Live {
     fn tick(&mut self) {
         let now = self.cx.now;
         let is_flowing = self.transfers.is_flowing(now);
+        let lacks_cpu = self.peers.capacity.cpu_share() < 1.0;
+        self.egress.on_late_tick(if lacks_cpu { self.lateness() } else { Duration::ZERO });
         self.tick_capacity();
         let capacity = &self.peers.capacity;
         self.egress.update(now, capacity.send_rate(), is_flowing);
