@@ -155,6 +155,14 @@ impl Cap {
         self.pay(cx.now, block, |credit| credit.pay_for_piece(cx, bytes));
     }
 
+    pub fn on_piece_sent(&mut self, block: Alias) {
+        self.credits.entry(block).and_modify(Credit::on_piece_sent);
+    }
+
+    pub fn check_invariants(&self) {
+        self.credits.values().for_each(Credit::check_invariants);
+    }
+
     pub fn pay_for_control(&mut self, now: Time, block: Alias, bytes: usize) {
         self.pay(now, block, |credit| credit.pay_for_control(now, bytes));
     }

@@ -42,10 +42,14 @@ pub(super) fn release_rate(block_bytes: u64) -> f64 {
     21_000.0 + block_bytes as f64 / 200.0
 }
 
+fn credit_bytes(block_bytes: u64) -> f64 {
+    let fixed = FIXED_COSTS_BYTES * (1.0 - block_bytes as f64 / SMALL_BLOCK_BYTES).max(0.0);
+    CREDIT_PER_BYTE * block_bytes as f64 + fixed
+}
+
 /// The wire bytes that are reserved for the pieces of a block of this length.
 pub(crate) fn allowance_bytes(block_bytes: u64) -> usize {
-    let fixed = FIXED_COSTS_BYTES * (1.0 - block_bytes as f64 / SMALL_BLOCK_BYTES).max(0.0);
-    let credit = CREDIT_PER_BYTE * block_bytes as f64 + fixed;
+    let credit = credit_bytes(block_bytes);
     let control = BURST + release_rate(block_bytes) * WINDOW.as_secs_f64();
     (credit - control - SLACK_BYTES - block_bytes as f64 / SLACK_PART) as usize
 }
@@ -69,6 +73,10 @@ pub(super) struct Credit {
     ends_at: Time,
     /// When the last piece was paid for, and the cost of all pieces of that instant.
     batch: (Time, usize),
+    /// The whole credit, less all that was sent while it binds. It only serves to check the parts above.
+    balance: f64,
+    /// That balance when this node last chose to send. The transport may have added to the bytes since.
+    chosen_balance: f64,
 }
 
 impl Credit {
@@ -81,6 +89,8 @@ impl Credit {
             spare: Tokens::new(now, spare_bytes, release_rate(block_bytes), f64::INFINITY),
             ends_at: start + WINDOW,
             batch: (Time::ZERO, 0),
+            balance: credit_bytes(block_bytes) - (BURST - spare_bytes),
+            chosen_balance: 0.0,
         }
     }
 
@@ -111,6 +121,11 @@ impl Credit {
         self.allowance.saturating_sub(self.piece_bytes)
     }
 
+    /// What is left of the allowance, once it has covered the debt of the spare bytes.
+    pub fn free_allowance(&self, now: Time) -> usize {
+        self.unused_allowance().saturating_sub(-self.spare.at(now) as usize)
+    }
+
     fn reserved(&self) -> usize {
         if self.stage == Stage::Spreading { self.unused_allowance() } else { 0 }
     }
@@ -120,11 +135,14 @@ impl Credit {
         self.reserved() + (self.spare.at(now) - BURST) as usize
     }
 
-    /// When a piece may next be sent. Beyond the allowance it needs `level` spare bytes.
+    /// When a piece may next be sent. The allowance must cover the debt of the spare bytes, which the transport runs up
+    /// without asking. Beyond the allowance, a piece needs `level` spare bytes.
     pub fn piece_at(&self, level: f64) -> Time {
         match self.stage {
             Stage::Forfeited => self.ends_at,
-            _ if self.reserved() > 0 => Time::ZERO,
+            _ if self.reserved() > 0 => {
+                self.spare.reaches(-(self.reserved() as f64)).min(self.ends_at)
+            }
             _ => self.spare.reaches(level).min(self.ends_at),
         }
     }
@@ -141,6 +159,7 @@ impl Credit {
     /// from the bytes that have yet to be released.
     pub fn deduct(&mut self, now: Time, paid: usize, debt: f64) {
         self.piece_bytes += paid;
+        self.balance -= paid as f64 + debt;
         self.spare.set_rate(now, (self.spare.rate() - debt / WINDOW.as_secs_f64()).max(1.0));
     }
 
@@ -158,10 +177,27 @@ impl Credit {
         }
         self.spare.take(cx.now, bytes.saturating_sub(self.reserved()));
         self.piece_bytes += bytes;
+        self.debit(cx.now, bytes);
         self.batch = (cx.now, bytes + if self.batch.0 == cx.now { self.batch.1 } else { 0 });
     }
 
     pub fn pay_for_control(&mut self, now: Time, bytes: usize) {
         self.spare.take(now, bytes);
+        self.debit(now, bytes);
+    }
+
+    fn debit(&mut self, now: Time, bytes: usize) {
+        if self.spare(now).is_some() {
+            self.balance -= bytes as f64;
+        }
+    }
+
+    /// This node has chosen to send a piece, and the credit has paid for it.
+    pub fn on_piece_sent(&mut self) {
+        self.chosen_balance = self.balance;
+    }
+
+    pub fn check_invariants(&self) {
+        assert!(self.chosen_balance >= 0.0, "a piece has left beyond its block's credit");
     }
 }

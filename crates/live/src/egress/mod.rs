@@ -136,8 +136,8 @@ impl Egress {
         let room = self.queue.room(now, self.queue_of(pace).1);
         match self.limits(now, block) {
             true => room.min(
-                self.left_bytes(block)
-                    .unwrap_or(0)
+                self.own_credit(block)
+                    .map_or(0, |credit| credit.free_allowance(now))
                     .saturating_sub(self.sent_bytes(block) as usize / FRAGMENT_PART)
                     / 2,
             ),
@@ -415,6 +415,9 @@ impl Egress {
         bytes: usize,
     ) {
         self.charge_transfer(cx, block, purpose, bytes);
+        if let Some(payer) = self.credited_block(cx.now, block) {
+            self.cap.on_piece_sent(payer);
+        }
         self.prepay_for_piece(cx.now, peer, block, bytes);
         self.press_if_resumed(cx.now, block);
     }
@@ -467,6 +470,7 @@ impl Egress {
 
     pub fn check_invariants(&self, is_linked: impl Fn(PeerId) -> bool) {
         assert!(self.control.peers().all(is_linked));
+        self.cap.check_invariants();
     }
 }
 

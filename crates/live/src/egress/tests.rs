@@ -162,6 +162,16 @@ fn a_proposer_keeps_its_cap_and_can_use_most_of_it_however_greedy_its_peers_are(
 }
 
 #[test]
+fn what_the_transport_has_sent_unasked_is_taken_from_the_allowance() {
+    let mut rig = Rig::new(FAST);
+    rig.publish(1_000_000);
+    rig.egress.charge_transport(&mut rig.world.cx, None, 500_000);
+    rig.send_all(ms(6000));
+    assert!(rig.sent(Purpose::Seed) > 1_500_000 && rig.total() <= cap(1_000_000));
+    rig.egress.check_invariants(|_| true);
+}
+
+#[test]
 fn a_block_that_has_spread_leaves_its_allowance_to_upkeep_and_still_keeps_the_cap() {
     let mut rig = Rig::new(FAST);
     rig.publish(2_000_000);
