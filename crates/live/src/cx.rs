@@ -54,6 +54,10 @@ impl Cx {
         self.signals.push_back(signal);
     }
 
+    pub fn has_signals(&self) -> bool {
+        !self.signals.is_empty()
+    }
+
     /// Sends a control message, if the peer is connected.
     pub fn send(&mut self, peer: PeerId, message: Message) {
         self.raise(Signal::Send(peer, message));

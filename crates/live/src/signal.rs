@@ -27,6 +27,8 @@ pub(crate) enum Signal {
     Report(PeerId, BlockId, IndexSet),
     /// Ask the peer for a sign of life.
     Probe(PeerId),
+    /// Ask the peer for an acknowledgement at once, even if a delayed one is awaited.
+    ProbeNow(PeerId),
     /// Keep the link to this peer open for this long, if there is one.
     Keep(PeerId, Duration),
     /// Keep the link to this peer open for this long, and dial if there is none.

@@ -84,6 +84,10 @@ impl Outbound {
         self.flight.front().map(|sent| sent.at)
     }
 
+    pub fn newest_at(&self) -> Time {
+        self.newest_at
+    }
+
     pub fn push(&mut self, sent: Sent) {
         self.next = sent.number + 1;
         self.extra_datagrams += sent.extra_datagrams();

@@ -16,6 +16,10 @@ impl Links {
         self.with_link(peer, |link| link.probe(now));
     }
 
+    pub fn probe_now(&mut self, now: Time, peer: PeerId) {
+        self.with_link(peer, |link| link.probe_now(now));
+    }
+
     /// Takes in an acknowledgement, and says what it shows of the uplink.
     pub fn on_ack(&mut self, cx: &mut Cx, peer: PeerId, ack: &Ack) -> Option<Sample> {
         let mut lost = Vec::new();

@@ -81,6 +81,7 @@ impl Live {
             Signal::Forgive(peer) => self.peers.capacity.forgive(peer),
             Signal::Useful(peer, pieces) => self.peers.capacity.repay(now, peer, pieces),
             Signal::Probe(peer) => self.peers.links.probe(now, peer),
+            Signal::ProbeNow(peer) => self.peers.links.probe_now(now, peer),
             Signal::Keep(peer, span) => self.peers.links.keep(now, peer, span),
             Signal::Connect(peer, span) => self.peers.links.connect(cx, peer, span),
             Signal::Scout(peer, span) => self.peers.links.scout(cx, peer, span),

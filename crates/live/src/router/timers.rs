@@ -305,8 +305,13 @@ impl Live {
         let is_open = |block| self.egress.open_at(now, block) <= now;
         let has_room =
             |block, pace| self.egress.has_room(now, self.egress.pace_of(now, block, pace));
-        let Outgoing { peer, piece, purpose, pace } =
-            self.transfers.next(&mut self.cx, is_open, has_room, env!(self))?;
+        let next = self.transfers.next(&mut self.cx, is_open, has_room, env!(self));
+        if next.is_none() && self.cx.has_signals() {
+            // A seeder that must wait has asked for a probe.
+            self.route();
+            return self.next_control();
+        }
+        let Outgoing { peer, piece, purpose, pace } = next?;
         let (block, hop) = (piece.alias, piece.hop);
         if self.peers.links.is_stale(peer, block) {
             // Its Announce has just been raised, and must arrive first.

@@ -11,6 +11,9 @@
 //! - **The entries**, which may lose or withhold seeds. No third of them may have more than the margin
 //!   at risk. So a proposer that is fast, or in doubt, spreads its seeds evenly and need not wait.
 //!
+//! A short block cannot wait for news, and risks more than its margin. The [window](super::window) bounds all of that, so that an
+//! outage still leaves enough to finish. A lost margin is then *renewed* by a smaller one.
+//!
 //! The margin grows with time, so a proposer slows down and does not stop. Amounts are wire bytes, and
 //! rates are bytes a second.
 
@@ -20,6 +23,7 @@ use swell_codec::Layout;
 
 use super::Tuning;
 use super::entries::{Fates, loss_share};
+use super::window::Window;
 use crate::bucket::Bucket;
 use crate::egress::{WINDOW, allowance_bytes};
 use crate::overlay::CostModel;
@@ -38,10 +42,12 @@ const AFTER_LIARS: f64 = 1.2;
 const MOST_WASTED: f64 = 0.9;
 /// With this many times the need on their way, stragglers hold nobody up.
 const ENOUGH: f64 = 1.2;
-/// This many times the need is never risked before there is news, since the uplink may lose all that is.
+/// This many times the need does not leave at the opening pace. A blob has no window, so this is all that keeps an outage from spending it.
 const KEPT_BACK: f64 = 1.08;
 /// A block that loses this share of its seeds is not healthy.
 const HEAVY_LOSS: f64 = 0.25;
+/// A margin that is lost is followed by one of this share. An uplink that keeps losing seeds thus costs two thirds of a margin more in all.
+const RENEWED: f64 = 0.4;
 /// By this time the first acknowledgements have come from anywhere in the world.
 const ROUND_TRIP: Duration = Duration::from_millis(300);
 /// The margin may leave this many times faster than the slowest receivers take it. While their
@@ -76,19 +82,30 @@ pub(super) struct Budget {
     /// The share of seeds that have been lost, of those whose fate is known.
     loss: f64,
     spent: f64,
-    /// The most that has been at risk in the uplink beyond the margin. Bad news does not take that back,
-    /// or a block that had lost it would send nothing until its margin had grown by as much.
-    overdraft: f64,
-    /// What was lost beyond that, having gone because the uplink had just carried other blocks.
-    written_off: f64,
-    sent_chunks: u32,
+    renewal: Option<Renewal>,
+    window: Window,
+    /// What the block has of its allowance. A blob has no allowance of its own, and so the window does not bound it.
+    available: Option<f64>,
+    /// True while any acknowledgement of a later packet would raise the limit.
+    awaits_news: bool,
     /// What may have been spent, and when that is next reckoned.
     limit: f64,
     review_at: Time,
     bucket: Bucket,
 }
 
-fn piece_bytes(layout: Layout, id: PieceId) -> usize {
+/// The margin that replaces a lost one, once the uplink is shown to work again.
+#[derive(Clone, Copy)]
+struct Renewal {
+    at: Time,
+    margin: f64,
+    /// What the limit has gained by all renewals.
+    added: f64,
+    /// How many chunks had passed the uplink by then.
+    passed: u32,
+}
+
+pub(super) fn piece_bytes(layout: Layout, id: PieceId) -> usize {
     let is_proof = matches!(id, PieceId::Proof(_));
     FRAMING_BYTES
         + PIECE_FIELDS_BYTES
@@ -102,7 +119,13 @@ pub(crate) fn chunk_cost(layout: Layout) -> f64 {
 }
 
 impl Budget {
-    pub fn new(now: Time, layout: Layout, network: &CostModel, tuning: Tuning) -> Self {
+    pub fn new(
+        now: Time,
+        layout: Layout,
+        is_block: bool,
+        network: &CostModel,
+        tuning: Tuning,
+    ) -> Self {
         let CostModel { pace, slow_downlink, .. } = *network;
         let need = f64::from(layout.k()) * chunk_cost(layout);
         let allowance = allowance_bytes(layout.block_bytes()) as f64;
@@ -120,9 +143,10 @@ impl Budget {
             carried: 0.0,
             loss: 0.0,
             spent: 0.0,
-            overdraft: 0.0,
-            written_off: 0.0,
-            sent_chunks: 0,
+            renewal: None,
+            window: Window::default(),
+            available: is_block.then_some(allowance),
+            awaits_news: false,
             limit: 0.0,
             review_at: now,
             bucket: Bucket::new(pace, 2 * STEP),
@@ -133,6 +157,7 @@ impl Budget {
     ///
     /// A stream is paid for on trust, so what is left may not cover the safest route. The entries can then still hold it, if it is spread evenly.
     pub fn after_items(&mut self, left: f64, confirmed_bytes: f64) {
+        self.available = self.available.and(Some(left));
         let to_go = (1.0 - confirmed_bytes / self.layout.block_bytes() as f64).max(0.0);
         let safest = to_go * (self.allowance - self.margin);
         let margin = (left - safest).max(left.min(safest / SAFEST) / ONE_LIAR_IN);
@@ -185,45 +210,73 @@ impl Budget {
     }
 
     /// When to ask again, unless the next piece may go now. What entries lose by themselves counts
-    /// against their own limits, and does not slow the seeds of the others.
-    pub fn ready_at(&mut self, now: Time, fates: impl FnOnce() -> Fates) -> Time {
+    /// against their own limits, and does not slow the seeds of the others. Receivers `need` so many chunks.
+    pub fn ready_at(&mut self, now: Time, need: u32, fates: impl FnOnce() -> Fates) -> Time {
         if now >= self.review_at {
             self.review_at = now + STEP;
-            let Fates { arrived, lost, lost_by_entries } = fates();
-            self.loss = loss_share(arrived, lost);
-            let at_once = self.margin.max(self.before_news);
-            let health = (1.0 - self.loss / HEAVY_LOSS).max(0.0);
-            let extra = (at_once - self.margin) * health;
-            let presumed =
-                health * self.carried * (now - self.started_at).min(ROUND_TRIP).as_secs_f64();
-            let acknowledged = arrived * chunk_cost(self.layout);
-            let freed =
-                self.tuning.ack_gain * acknowledged + lost_by_entries * chunk_cost(self.layout);
-            let earned = self.margin * self.growth(now) + freed;
-            self.overdraft = self.overdraft.max(self.spent - earned).min(at_once - self.margin);
-            self.limit = earned + extra.max(self.overdraft) + self.written_off;
-            // Bursts would overflow the router, and leave the link idle in between.
-            let free = (self.limit - self.spent).max(chunk_cost(self.layout));
-            let taken = acknowledged / (now - self.started_at).max(STEP).as_secs_f64();
-            let pace = self.slow_downlink.map_or(self.pace.max(taken), |_| self.pace);
-            let per_s = (1.0 / ROUND_TRIP.as_secs_f64()).max(MAX_LEAD * pace / at_once);
-            let steady = health * (CARRIED_GAIN * self.carried).min(self.tuning.loaded_lead * pace);
-            self.bucket.correct_rate(now, steady.max(per_s * free));
-            self.limit += (presumed - freed).max(0.0);
-            if (arrived + lost + lost_by_entries).round() >= self.sent_chunks.into() {
-                self.write_off();
-            }
+            self.review(now, need, &fates());
         }
         self.paced_at().min(self.review_at)
     }
 
-    /// No seed is on its way, so no acknowledgement will pay the debt that bad news has left. The block goes on
-    /// as its margin grows, and is not silent first. The last chunk and its proof may pass any limit, and stay owed.
-    fn write_off(&mut self) {
-        let debt = self.spent - self.limit;
-        if debt > 2.0 * chunk_cost(self.layout) {
-            self.written_off += debt;
+    fn review(&mut self, now: Time, need: u32, fates: &Fates) {
+        let (cost, age) = (chunk_cost(self.layout), now - self.started_at);
+        self.window.on_delivered(fates.delivered_until);
+        self.loss = loss_share(fates.arrived, fates.lost);
+        let health = (1.0 - self.loss / HEAVY_LOSS).max(0.0);
+        let at_once = self.margin.max(self.before_news);
+        let acknowledged = fates.arrived * cost;
+        let freed = self.tuning.ack_gain * acknowledged + fates.lost_by_entries * cost;
+        let earned = self.margin * self.growth(now) + freed + (at_once - self.margin) * health;
+        let limit = self.renew(now, earned, fates);
+        let room = match self.available {
+            Some(available) if age < WINDOW => {
+                cost * self.window.room(need.into(), (available - self.spent) / cost, fates)
+            }
+            _ => f64::INFINITY,
+        };
+
+        // Bursts would overflow the router, and leave the link idle in between.
+        let free = limit - self.spent;
+        let free = if self.is_losing() { free.min(room) } else { free }.max(cost);
+        let taken = acknowledged / age.max(STEP).as_secs_f64();
+        let pace = self.slow_downlink.map_or(self.pace.max(taken), |_| self.pace);
+        let per_s = (1.0 / ROUND_TRIP.as_secs_f64()).max(MAX_LEAD * pace / at_once);
+        let steady = health * (CARRIED_GAIN * self.carried).min(self.tuning.loaded_lead * pace);
+        self.bucket.correct_rate(now, steady.max(per_s * free));
+
+        let presumed = health * self.carried * age.min(ROUND_TRIP).as_secs_f64();
+        let limit = limit + (presumed - freed).max(0.0);
+        self.limit = limit.min(self.spent + room);
+        self.awaits_news = self.is_losing() || self.renewal.is_some() || self.limit < limit;
+    }
+
+    /// Adds the renewed margins to what is `earned`. A lost margin is renewed once the uplink has carried a packet after the last seed.
+    /// A renewed margin is small, so seeds free it as soon as they have passed the uplink.
+    fn renew(&mut self, now: Time, earned: f64, fates: &Fates) -> f64 {
+        let passed = self.window.passed();
+        let limit = self.renewal.map_or(earned, |renewal| {
+            let unacknowledged = self.window.arriving(fates) - fates.arrived;
+            let freed = unacknowledged.min(f64::from(passed - renewal.passed));
+            earned + renewal.added + freed * chunk_cost(self.layout)
+        });
+        if !self.is_losing() || limit > self.spent || self.window.exposed(fates) > 0.0 {
+            return limit;
         }
+        let margin = RENEWED * self.renewal.map_or(self.margin, |renewal| renewal.margin);
+        self.renewal =
+            Some(Renewal { at: now, margin, added: self.spent + margin - earned, passed });
+        self.spent + margin
+    }
+
+    /// When a lost margin was last renewed.
+    pub fn renewed_at(&self) -> Option<Time> {
+        self.renewal.map(|renewal| renewal.at)
+    }
+
+    /// True if the limit is reached, and news of any delivery would raise it.
+    pub fn waits_for_news(&self) -> bool {
+        self.awaits_news && self.spent >= self.limit
     }
 
     /// Brings the next review forward to when a local network has answered, and gives its time.
@@ -237,10 +290,13 @@ impl Budget {
         if self.spent < self.limit { self.bucket.free_at() } else { Time::NEVER }
     }
 
-    pub fn spend(&mut self, now: Time, id: PieceId) {
+    /// A piece leaves, and is due at its entry at the given time.
+    pub fn spend(&mut self, now: Time, id: PieceId, due_at: Time) {
         let bytes = piece_bytes(self.layout, id);
         self.spent += bytes as f64;
-        self.sent_chunks += u32::from(matches!(id, PieceId::Chunk(_)));
+        if matches!(id, PieceId::Chunk(_)) {
+            self.window.on_chunk(due_at);
+        }
         self.bucket.spend(now, bytes);
     }
 
@@ -313,7 +369,7 @@ mod tests {
 
     fn budget(slow_downlink: Option<f64>) -> Budget {
         let network = network(slow_downlink);
-        Budget::new(Time::ZERO, Layout::of(4_000_000).unwrap(), &network, Tuning::default())
+        Budget::new(Time::ZERO, Layout::of(4_000_000).unwrap(), true, &network, Tuning::default())
     }
 
     #[test]
@@ -327,66 +383,105 @@ mod tests {
     fn seeds_that_are_acknowledged_at_once_are_not_held_to_a_far_round_trip() {
         let (mut budget, mut now, mut sent) = (budget(None), Time::ZERO, 0);
         while sent < budget.layout.k() {
-            now = now
-                .max(budget.ready_at(now, || Fates { arrived: sent.into(), ..Fates::default() }));
-            budget.spend(now, PieceId::Chunk(0));
+            now = now.max(budget.ready_at(now, budget.layout.k(), || Fates {
+                arrived: sent.into(),
+                ..Fates::default()
+            }));
+            budget.spend(now, PieceId::Chunk(0), now);
             sent += 1;
         }
         assert!(now < Time::ZERO + ROUND_TRIP / 2);
     }
 
-    #[test]
-    fn an_uplink_that_has_just_carried_blocks_sends_a_quota_before_any_acknowledgement() {
-        let sent_in_a_round_trip = |carried| {
-            let (mut budget, mut now, mut sent) = (budget(Some(PACE)), Time::ZERO, 0.0);
-            (budget.pace, budget.before_news) = (2e7, 4e6);
-            budget.note_carried(carried);
-            while now < Time::ZERO + ROUND_TRIP {
-                match budget.ready_at(now, Fates::default) {
-                    at if at > now => now = at,
-                    _ => {
-                        budget.spend(now, PieceId::Chunk(0));
-                        sent += 1.0 / f64::from(budget.layout.k());
-                    }
-                }
+    /// Sends what may go for so long, and gives the number of chunks. `fates` is told the time and all the chunks so far.
+    fn send_for(
+        budget: &mut Budget,
+        now: &mut Time,
+        span: Duration,
+        fates: impl Fn(Time, f64) -> Fates,
+    ) -> f64 {
+        let sent = |budget: &Budget| {
+            (budget.spent / piece_bytes(budget.layout, PieceId::Chunk(0)) as f64).round()
+        };
+        let (end, before) = (*now + span, sent(budget));
+        while *now < end {
+            let fates = fates(*now, sent(budget));
+            match budget.ready_at(*now, budget.layout.k(), || fates) {
+                at if at > *now => *now = at,
+                _ => budget.spend(*now, PieceId::Chunk(0), *now),
             }
-            sent
+        }
+        sent(budget) - before
+    }
+
+    /// A short block on an uplink that has just carried others.
+    fn loaded_budget() -> Budget {
+        let mut budget = budget(Some(PACE));
+        (budget.pace, budget.before_news) = (2e7, 4e6);
+        budget.note_carried(1e7);
+        budget
+    }
+
+    #[test]
+    fn an_uplink_that_has_just_carried_blocks_sends_a_quota_before_any_seed_is_acknowledged() {
+        let sent_in_a_round_trip = |carried| {
+            let (mut budget, mut now) = (loaded_budget(), Time::ZERO);
+            budget.note_carried(carried);
+            let near = |now: Time, _| Fates {
+                delivered_until: now.before(ROUND_TRIP / 4),
+                ..Fates::default()
+            };
+            send_for(&mut budget, &mut now, ROUND_TRIP, near) / f64::from(budget.layout.k())
         };
         assert!(sent_in_a_round_trip(0.0) < 1.0 && sent_in_a_round_trip(1e7) > 1.3);
     }
 
     #[test]
-    fn a_block_that_loses_what_the_uplink_was_presumed_to_carry_slows_down_and_does_not_stop() {
-        let (mut budget, mut now) = (budget(Some(PACE)), Time::ZERO);
-        budget.pace = 2e7;
-        budget.beware();
-        budget.note_carried(1e7);
-        let margin = budget.margin / chunk_cost(budget.layout);
-        let mut sent_in_a_round_trip = |lost| {
-            let (end, mut sent) = (now + ROUND_TRIP, 0.0);
-            while now < end {
-                match budget.ready_at(now, || Fates { lost, ..Fates::default() }) {
-                    at if at > now => now = at,
-                    _ => {
-                        budget.spend(now, PieceId::Chunk(0));
-                        sent += 1.0;
-                    }
-                }
-            }
-            sent
+    fn no_outage_spends_what_is_needed_to_finish_however_long_it_lasts() {
+        let (mut budget, mut now) = (loaded_budget(), Time::ZERO + STEP);
+        let first = send_for(&mut budget, &mut now, ROUND_TRIP, |_, _| Fates::default());
+        let given_up = |_, lost| Fates { lost, ..Fates::default() };
+        let later = send_for(&mut budget, &mut now, WINDOW / 2, given_up);
+        let k = f64::from(budget.layout.k());
+        assert!(first > 0.8 * k && later == 0.0, "{first} and {later} chunks");
+        assert!(budget.allowance - budget.spent > k * chunk_cost(budget.layout));
+    }
+
+    #[test]
+    fn a_block_finishes_within_its_allowance_soon_after_an_outage() {
+        let (mut budget, mut now) = (loaded_budget(), Time::ZERO + STEP);
+        let lost = send_for(&mut budget, &mut now, ROUND_TRIP, |_, _| Fates::default());
+        let mended = |now: Time, sent: f64| Fates {
+            arrived: sent - lost,
+            lost,
+            delivered_until: now,
+            ..Fates::default()
         };
-        let first = sent_in_a_round_trip(0.0);
-        assert!(first > 1.5 * margin);
+        let mut arrived = 0.0;
+        while arrived < budget.layout.k().into() {
+            assert!(!budget.is_spent() && now < Time::ZERO + 3 * ROUND_TRIP, "{arrived} chunks");
+            arrived += send_for(&mut budget, &mut now, STEP, mended);
+        }
+    }
+
+    #[test]
+    fn a_block_whose_uplink_keeps_losing_its_seeds_slows_down_and_does_not_stop() {
+        let (mut budget, mut now) = (budget(Some(PACE)), Time::ZERO + STEP);
+        budget.pace = 2e7;
+        let margin = budget.margin / chunk_cost(budget.layout);
+        let lossy = |now: Time, lost| Fates { lost, delivered_until: now, ..Fates::default() };
+        let first = send_for(&mut budget, &mut now, 3 * ROUND_TRIP, lossy);
+        assert!(first > margin && first < 1.9 * margin, "{first} chunks, of {margin}");
         let growth = margin * ROUND_TRIP.div_duration_f64(WINDOW);
-        let second = sent_in_a_round_trip(first);
-        assert!(second > 0.0 && second <= growth, "{second} chunks, of {growth}");
+        let second = send_for(&mut budget, &mut now, ROUND_TRIP, lossy);
+        assert!(second > 0.0 && second <= 1.1 * growth, "{second} chunks, of {growth}");
     }
 
     #[test]
     fn no_third_of_a_whole_set_can_waste_what_is_needed_to_finish() {
         for bytes in [1000, 50_000, 100_000, 300_000, 1_000_000, 16_000_000] {
             let (layout, network) = (Layout::of(bytes).unwrap(), network(None));
-            let mut budget = Budget::new(Time::ZERO, layout, &network, Tuning::default());
+            let mut budget = Budget::new(Time::ZERO, layout, true, &network, Tuning::default());
             budget.count_on_whole_set();
             let limit = |nth| match budget.is_ample() {
                 true => budget.tiered_limit(Time::ZERO, 1.0, [6, 30], nth < 6),
@@ -402,7 +497,7 @@ mod tests {
     fn one_entry_of_ten_can_carry_a_lane_only_of_a_small_block() {
         let can_carry = [100_000, 1_000_000].map(|bytes| {
             let layout = Layout::of(bytes).unwrap();
-            let budget = Budget::new(Time::ZERO, layout, &network(None), Tuning::default());
+            let budget = Budget::new(Time::ZERO, layout, true, &network(None), Tuning::default());
             budget.can_carry_block([1, 10])
         });
         assert_eq!(can_carry, [true, false]);

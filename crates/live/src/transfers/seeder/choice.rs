@@ -10,7 +10,8 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use super::{Burst, ORPHAN_AFTER, Seeder, copy_time};
+use super::deliveries::one_way;
+use super::{ORPHAN_AFTER, Seeder, copy_time};
 use crate::links::Link;
 use crate::overlay::{Contacts, CostModel};
 use crate::peers::Peers;
@@ -60,6 +61,22 @@ struct Offer {
     room: f64,
 }
 
+#[derive(Clone, Copy)]
+pub(super) struct Burst {
+    pub lane: usize,
+    pub entry: PeerId,
+    pub chunks_left: u32,
+    /// How long its pieces take to the entry.
+    pub way: Duration,
+}
+
+impl Burst {
+    pub fn new(lane: usize, entry: PeerId, chunks_left: u32, peers: &Peers) -> Self {
+        let way = peers.links.get(entry).map(one_way).unwrap_or_default();
+        Self { lane, entry, chunks_left, way }
+    }
+}
+
 impl Seeder {
     /// No entry needs more than k chunks.
     fn is_ready(&self, now: Time, peer: PeerId, peers: &Peers) -> bool {
@@ -98,7 +115,7 @@ impl Seeder {
             let chunks_left = if self.is_by_group { 2 } else { 1 } * self.burst_chunks;
             let chunks_left =
                 if left(lane) > 0 { chunks_left.min(left(lane)) } else { chunks_left };
-            Some(Burst { lane, entry, chunks_left })
+            Some(Burst::new(lane, entry, chunks_left, peers))
         });
         burst.or_else(|| {
             // What is left belongs to dead lanes. Any contact may take it, for the others to fetch.
@@ -110,7 +127,7 @@ impl Seeder {
             let ready =
                 contacts.all_live(&peers.links).filter(|&peer| self.is_ready(now, peer, peers));
             let entry = ready.min_by_key(|&peer| self.entries.count(peer))?;
-            Some(Burst { lane: *lanes.first()?, entry, chunks_left: self.layout.group_size() })
+            Some(Burst::new(*lanes.first()?, entry, self.layout.group_size(), peers))
         })
     }
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use super::deliveries::Deliveries;
 use super::sums::{RunningSum, Sums};
 use crate::links::{Link, Links};
 use crate::{IndexSet, PeerId, Time};
@@ -13,6 +14,10 @@ pub(super) struct Entries {
     pub is_header_taken: bool,
     /// One for each contact at most.
     entries: BTreeMap<PeerId, Entry>,
+    /// When the newest chunk left that was lost.
+    lost_until: Time,
+    /// The uplink is to blame for the chunks that left before this time and were lost.
+    excused_until: Time,
 }
 
 #[derive(Default)]
@@ -24,7 +29,9 @@ struct Entry {
     proofs: BTreeSet<u32>,
     /// How many of its chunks did not arrive.
     lost: u32,
-    /// Which those are. When a link falls silent, all that is in flight counts as lost.
+    /// How many of those do not count against it, since the uplink has lost a whole margin.
+    excused: u32,
+    /// Which chunks did not arrive. When a link falls silent, all that is in flight counts as lost.
     missed: IndexSet,
     has_been_silent: bool,
     /// How many of those the proposer's uplink does not explain, since other entries lose far fewer.
@@ -48,6 +55,20 @@ pub(super) struct Fates {
     /// Those that the uplink may have lost, and those that only their entries can have.
     pub lost: f64,
     pub lost_by_entries: f64,
+    /// Those of unknown fate that left before the end of a gap in the deliveries.
+    pub in_gap: f64,
+    /// The others of unknown fate that left no later than one that was lost.
+    pub suspect: f64,
+    /// When a packet last got through to any contact, as far as acknowledgements show.
+    pub delivered_until: Time,
+}
+
+impl Fates {
+    /// Chunks in a gap are taken to be lost, suspect ones to fare like those whose fate is known, and later ones to arrive.
+    pub fn likely_lost(&self) -> f64 {
+        let lost = self.lost + self.lost_by_entries;
+        lost + self.in_gap + self.suspect * lost / (self.arrived + lost).max(1.0)
+    }
 }
 
 pub(super) struct Seed {
@@ -87,7 +108,7 @@ impl Entries {
     }
 
     pub fn lost(&self, peer: PeerId) -> f64 {
-        self.entries.get(&peer).map_or(0.0, |entry| entry.lost.into())
+        self.entries.get(&peer).map_or(0.0, |entry| (entry.lost - entry.excused).into())
     }
 
     pub fn own_losses(&self, peer: PeerId) -> f64 {
@@ -118,13 +139,23 @@ impl Entries {
         loss_share(self.count(peer).into(), self.lost(peer))
     }
 
-    /// What has become of the chunks whose fate is known.
-    pub fn fates(&self, links: &Links) -> Fates {
-        self.entries.iter().fold(Fates::default(), |sum, (&peer, entry)| Fates {
-            arrived: sum.arrived + entry.arrived(links.get(peer)),
-            lost: sum.lost + f64::from(entry.lost) - entry.own_losses,
-            lost_by_entries: sum.lost_by_entries + entry.own_losses,
-        })
+    /// What has become of the chunks, and what the `news` of all links suggests about the others.
+    pub fn fates(&self, links: &Links, news: &Deliveries) -> Fates {
+        let mut fates = Fates { delivered_until: news.until, ..Fates::default() };
+        for (&peer, entry) in &self.entries {
+            let arrived = entry.arrived(links.get(peer));
+            let unknown_until = |until| {
+                (entry.seeds.partition_point(|seed| seed.given_at <= until) as f64 - arrived)
+                    .max(0.0)
+            };
+            let in_gap = unknown_until(news.gap_until);
+            fates.arrived += arrived;
+            fates.lost = fates.lost + f64::from(entry.lost) - entry.own_losses;
+            fates.lost_by_entries += entry.own_losses;
+            fates.in_gap += in_gap;
+            fates.suspect += (unknown_until(self.lost_until) - in_gap).max(0.0);
+        }
+        fates
     }
 
     pub fn has_proof(&self, peer: PeerId, group: u32) -> bool {
@@ -166,6 +197,9 @@ impl Entries {
         let Some(position) = entry.seeds.iter().rposition(|seed| seed.index == index) else {
             return false;
         };
+        let given_at = entry.seeds[position].given_at;
+        self.lost_until = self.lost_until.max(given_at);
+        entry.excused += u32::from(given_at < self.excused_until);
         entry.lost += 1;
         entry.sums = Sums::default();
         entry.missed.insert(index.into());
@@ -204,6 +238,13 @@ impl Entries {
         for (&peer, entry) in &mut self.entries {
             let by_chance = (CHANCE.0 * usual + CHANCE.1) * known(peer, entry) + FEW;
             entry.own_losses = (f64::from(entry.lost) - by_chance).max(0.0);
+        }
+    }
+
+    /// Blames the uplink for all that is lost of the chunks that left before this time.
+    pub fn excuse_losses(&mut self, until: Time) {
+        if std::mem::replace(&mut self.excused_until, until) < until {
+            self.entries.values_mut().for_each(|entry| entry.excused = entry.lost);
         }
     }
 

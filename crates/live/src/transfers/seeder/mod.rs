@@ -7,6 +7,8 @@
 //! | module | what it decides |
 //! |---|---|
 //! | [`budget`] | how many seeds may be at risk, in the uplink and at each entry |
+//! | [`window`] | how many may be on their way, so that an outage leaves enough to finish |
+//! | [`deliveries`] | until when the uplink is known to have worked |
 //! | [`choice`] | which lane and entry get the next burst |
 //! | [`picking`] | which piece of that burst goes next |
 //! | [`entries`] | what each entry was given |
@@ -17,12 +19,14 @@
 
 mod budget;
 mod choice;
+mod deliveries;
 mod entries;
 mod findings;
 mod monitors;
 mod picking;
 mod sums;
 mod trust;
+mod window;
 
 use std::cell::OnceCell;
 use std::collections::VecDeque;
@@ -34,6 +38,8 @@ use tracing::debug;
 
 use self::budget::Budget;
 pub(super) use self::budget::chunk_cost;
+use self::choice::Burst;
+use self::deliveries::Deliveries;
 use self::entries::Entries;
 pub(super) use self::findings::Findings;
 use self::monitors::Monitors;
@@ -149,6 +155,7 @@ pub(super) struct Seeder {
     /// Seeds go out in about so many rounds of the lanes.
     rounds: u32,
     budget: Budget,
+    deliveries: Deliveries,
     burst_chunks: u32,
     /// How many chunks a usual entry copies to its lane in the time that a burst may take.
     copyable: u32,
@@ -183,13 +190,6 @@ struct Lane {
     spent: u32,
     /// When the newest seed was given that its monitors, or those of all lanes, have confirmed.
     confirmed_until: Time,
-}
-
-#[derive(Clone, Copy)]
-struct Burst {
-    lane: usize,
-    entry: PeerId,
-    chunks_left: u32,
 }
 
 impl Seeder {
@@ -233,7 +233,8 @@ impl Seeder {
             monitors: Monitors::new(layout.n()),
             earlier: Findings::default(),
             is_insured: false,
-            budget: Budget::new(now, layout, contacts.cost(), tuning),
+            budget: Budget::new(now, layout, label.is_block(), contacts.cost(), tuning),
+            deliveries: Deliveries::new(now),
             burst: None,
             owed_proofs: VecDeque::new(),
             last_seed_at: now,

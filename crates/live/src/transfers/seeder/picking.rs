@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use super::budget::piece_bytes;
 use super::{Burst, Seeder};
+use crate::cx::Cx;
 use crate::overlay::Contacts;
 use crate::peers::Peers;
 use crate::transfers::env::Env;
@@ -20,7 +22,8 @@ impl Seeder {
     }
 
     /// The next piece to send.
-    pub fn next(&mut self, now: Time, env: &Env) -> Option<Pick> {
+    pub fn next(&mut self, cx: &mut Cx, env: &Env) -> Option<Pick> {
+        let now = cx.now;
         if now < self.deadline() {
             return None;
         }
@@ -39,14 +42,24 @@ impl Seeder {
             return None;
         }
         self.budget.note_carried(env.peers.capacity.uplink_load());
-        self.blocked_until = self.budget.ready_at(now, || self.entries.fates(links));
+        let contacts = env.overlays.of(&self.epoch).contacts();
+        let need = if self.is_lifted { self.layout.k() } else { self.needed.min(self.layout.k()) };
+        self.blocked_until = self.budget.ready_at(now, need, || {
+            self.deliveries.update(contacts, env.peers);
+            self.entries.fates(links, &self.deliveries)
+        });
+        if let Some(at) = self.budget.renewed_at() {
+            self.entries.excuse_losses(at);
+        }
         if now < self.blocked_until {
+            if self.budget.waits_for_news() {
+                self.deliveries.probe(cx, contacts, links);
+            }
             if env.peers.capacity.is_fast_and_local() {
                 self.blocked_until = self.blocked_until.min(self.budget.hasten_review(now));
             }
             return None;
         }
-        let contacts = env.overlays.of(&self.epoch).contacts();
         let unfinished = self.burst.take().filter(|burst| {
             burst.chunks_left > 0
                 && !self.lanes[burst.lane].is_empty()
@@ -114,7 +127,8 @@ impl Seeder {
     /// Notes that a piece of a burst goes to its entry.
     fn give(&mut self, now: Time, burst: &mut Burst, id: PieceId, purpose: Purpose) {
         let peer = burst.entry;
-        self.budget.spend(now, id);
+        let due_at = self.deliveries.on_seed(now, piece_bytes(self.layout, id), burst.way);
+        self.budget.spend(now, id, due_at);
         match id {
             PieceId::Proof(group) => self.entries.give_proof(peer, group),
             PieceId::Chunk(index) => {

@@ -78,7 +78,7 @@ impl Rig {
         let mut left = count;
         while left > 0 && self.seeder.deadline() <= end {
             self.world.cx.now = self.world.now().max(self.seeder.deadline());
-            let pick = self.world.call(|cx, env| self.seeder.next(cx.now, env));
+            let pick = self.world.call(|cx, env| self.seeder.next(cx, env));
             assert!(pick.is_some() || self.seeder.deadline() > self.world.now(), "a busy loop");
             left -= chunks(&pick).len();
             for index in chunks(&pick).into_iter().filter(|_| self.confirms) {
@@ -285,7 +285,8 @@ fn an_entry_that_reports_a_chunk_of_a_group_is_not_sent_its_proof() {
     let (entry, lane) = (rig.members[0], rig.lane);
     let has_proofs = |rig: &Rig| {
         let contacts = rig.world.overlays.of(&rig.world.epoch).contacts();
-        let (burst, World { cx, peers, .. }) = (Burst { lane, entry, chunks_left: 1 }, &rig.world);
+        let (burst, World { cx, peers, .. }) =
+            (Burst::new(lane, entry, 1, &rig.world.peers), &rig.world);
         [0, 4]
             .map(|at| rig.seeder.will_have_proof(cx.now, &burst, lane as u32 + at, contacts, peers))
     };

@@ -309,7 +309,7 @@ impl Transfer {
     }
 
     pub fn next_seed(&mut self, cx: &mut Cx, env: &Env) -> Option<(Pick, Piece)> {
-        let pick = self.seeder_mut()?.next(cx.now, env)?;
+        let pick = self.seeder_mut()?.next(cx, env)?;
         self.record_seeds(cx, pick, 1);
         self.send(cx, pick)
     }
