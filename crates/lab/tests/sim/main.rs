@@ -26,6 +26,7 @@ mod replies;
 mod scarce;
 mod seeds;
 mod shapes;
+mod short_cpu;
 mod shortages;
 mod simulator;
 mod streams;

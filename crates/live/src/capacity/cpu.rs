@@ -33,6 +33,8 @@ const STARVED_FOR: Duration = Duration::from_millis(1500);
 /// the defences against liars working on a host that is always busy.
 pub(crate) const LEAST_SHARE: f64 = 1.0 / 16.0;
 const FULL_LOAD: f64 = 0.9;
+/// While blocks queue for full cores, the limit has this floor instead. The chain must learn what is really carried.
+const LEAST_BACKLOGGED_LIMIT: f64 = BYTES_PER_MBIT;
 
 /// Rates are in bytes a second.
 pub(super) struct Cpu {
@@ -45,6 +47,8 @@ pub(super) struct Cpu {
     traffic: f64,
     limit: f64,
     starved_until: Time,
+    /// True while live blocks are queued for this node.
+    is_backlogged: bool,
 }
 
 impl Cpu {
@@ -56,6 +60,7 @@ impl Cpu {
             traffic: 0.0,
             limit: f64::INFINITY,
             starved_until: Time::ZERO,
+            is_backlogged: false,
         }
     }
 
@@ -70,6 +75,10 @@ impl Cpu {
     /// The share of its budget that optional work may use, from 1 down to [`LEAST_SHARE`].
     pub fn share(&self) -> f64 {
         ((FULL_LOAD - self.recent_load) / (FULL_LOAD - HEAVY_LOAD)).clamp(LEAST_SHARE, 1.0)
+    }
+
+    pub fn set_backlogged(&mut self, is_backlogged: bool) {
+        self.is_backlogged = is_backlogged;
     }
 
     /// How finely real traffic can be timed. A driver that reports its load has a clock that moves within a turn.
@@ -108,10 +117,13 @@ impl Cpu {
         let traffic = bytes.saturating_sub(before) as f64 / 2.0 / (now - then).as_secs_f64();
         self.load += weight * (load - self.load);
         self.traffic += weight * (traffic - self.traffic);
-        if self.load >= HEAVY_LOAD && self.traffic >= LEAST_LIMIT / 2.0 {
-            self.limit = (self.traffic * AIMED_LOAD / self.load).max(LEAST_LIMIT);
+        let carried = self.traffic * AIMED_LOAD / self.load;
+        if self.is_short() && self.is_backlogged {
+            self.limit = carried.max(LEAST_BACKLOGGED_LIMIT);
+        } else if self.load >= HEAVY_LOAD && self.traffic >= LEAST_LIMIT / 2.0 {
+            self.limit = carried.max(LEAST_LIMIT);
         } else if self.limit < rate {
-            self.limit *= (spans / DOUBLING_SPANS).exp2();
+            self.limit = (self.limit * (spans / DOUBLING_SPANS).exp2()).max(LEAST_LIMIT);
         } else {
             self.limit = f64::INFINITY;
         }
@@ -164,6 +176,20 @@ mod tests {
             assert_eq!(after(8, 1.0), (true, LEAST_SHARE));
             assert_eq!(after(4, 0.1), (false, 1.0));
         }
+    }
+
+    #[test]
+    fn full_cores_with_a_backlog_claim_what_they_carry_however_little_that_is() {
+        let (mut cpu, mut reports) = (Cpu::new(), 0..);
+        let mut limit_with = |is_backlogged| {
+            cpu.set_backlogged(is_backlogged);
+            for nth in reports.by_ref().take(if is_backlogged { 40 } else { 1 }) {
+                cpu.observe(START + ms(100 * nth), 1.0, 200_000 * nth, ms(100), LINK);
+            }
+            cpu.limit()
+        };
+        assert!((limit_with(true) / 1e6 - AIMED_LOAD).abs() < 0.01);
+        assert_eq!(limit_with(false), LEAST_LIMIT);
     }
 
     #[test]

@@ -36,6 +36,7 @@ mod plateau;
 mod prober;
 mod queries;
 mod sharing;
+mod socket;
 #[cfg(test)]
 mod tests;
 mod trains;
@@ -48,6 +49,8 @@ pub(crate) use self::cpu::LEAST_SHARE as LEAST_CPU_SHARE;
 use self::gauge::Gauge;
 use self::grants::Grants;
 use self::prober::{MAX_HELPERS, Prober};
+pub(crate) use self::socket::BEHIND_FOR;
+use self::socket::SocketRoom;
 pub(crate) use self::trains::PADDED_BYTES;
 use self::trains::Trains;
 use crate::cx::Cx;
@@ -192,6 +195,7 @@ pub(crate) struct Capacity {
     gauges: [Gauge; 2],
     grants: Grants,
     cpu: Cpu,
+    socket: SocketRoom,
     ceiling: DownlinkCeiling,
     /// Into how many parts that is divided for peers' trains.
     parts: usize,
@@ -232,6 +236,7 @@ impl Capacity {
             ],
             grants: Grants::new(tuning),
             cpu: Cpu::new(),
+            socket: SocketRoom::default(),
             ceiling: DownlinkCeiling::new(config.max_down),
             parts: MAX_HELPERS,
             prober: Prober::new(cx, tuning, config.has_run),
@@ -269,6 +274,12 @@ impl Capacity {
         let bytes = cx.counters.sent_bytes.total() + self.received_bytes;
         let rates = self.rates();
         self.cpu.observe(cx.now, load, bytes, slot, rates.up.max(rates.down));
+        self.socket.review(cx.now, self.received_bytes, self.cpu.is_short());
+    }
+
+    /// Says whether live blocks are queued for this node.
+    pub fn set_backlogged(&mut self, is_backlogged: bool) {
+        self.cpu.set_backlogged(is_backlogged);
     }
 
     pub fn on_demand(&mut self, now: Time, peer: PeerId, demand: Demand) {
@@ -340,6 +351,7 @@ impl Capacity {
     /// The packet that has just arrived was stamped.
     pub fn on_received(&mut self, peer: PeerId, sample: Sample) {
         let sample = Sample { link_bytes: self.received_bytes, ..sample };
+        self.socket.on_read(sample.arrived, sample.queue);
         self.gauges[Direction::Down as usize].observe(peer, sample);
     }
 

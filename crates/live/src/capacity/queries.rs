@@ -146,6 +146,26 @@ impl Capacity {
         self.cpu.share()
     }
 
+    /// True during a shortage of CPU that has made senders keep pieces back, and while those may still be coming.
+    pub fn is_behind_for_cpu(&self, now: Time) -> bool {
+        self.socket.since_limited(now).is_some()
+    }
+
+    /// How long ago such a shortage ended, if it lately has.
+    pub fn since_cpu_returned(&self, now: Time) -> Option<Duration> {
+        self.socket.since_limited(now).filter(|_| !self.cpu.is_short())
+    }
+
+    /// How long the packets that have just been read had waited, in front of the downlink and in the socket.
+    pub fn read_delay(&self) -> Duration {
+        self.socket.queue()
+    }
+
+    /// The bytes that may wait in the socket. That is infinite unless full cores keep a queue there.
+    pub fn cpu_room_bytes(&self) -> f64 {
+        self.socket.bytes().unwrap_or(f64::INFINITY)
+    }
+
     /// True if another flow, such as TCP's, keeps a queue in front of the uplink.
     pub fn is_uplink_shared(&self) -> bool {
         self.up().controller.is_shared()

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::cpu_windows::CpuWindow;
 use super::windows::ReceiveWindow;
 use crate::Time;
 use crate::capacity::{Intake, Sample};
@@ -43,8 +44,9 @@ pub(super) struct Inbound {
     gaps: Option<[u16; 2]>,
     baseline: Option<Baseline>,
     queue: Duration,
-    /// The window that the sender has been given.
+    /// The windows that the sender has been given.
     pub window: ReceiveWindow,
+    pub cpu_window: CpuWindow,
     /// When the number of packets last made an acknowledgement due.
     pub burst_at: Option<Time>,
 }
@@ -80,7 +82,9 @@ impl Inbound {
         self.unreported += 1;
         self.unreported_bytes += wire_bytes;
         // The sender's window began a little later than ours, and so ends later.
-        let window = self.window.packets(now.before(WINDOW_LAG)) as u32;
+        let window = self.window.packets(now.before(WINDOW_LAG));
+        let cpu_window = self.cpu_window.packets(now.before(WINDOW_LAG));
+        let window = cpu_window.map_or(window, |it| it.min(window)) as u32;
         let is_burst = self.unreported >= ACK_EVERY.min(window / 2);
         if is_burst {
             self.burst_at = Some(now);

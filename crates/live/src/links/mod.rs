@@ -5,6 +5,7 @@
 //! [`Signal::LinkDown`] and [`Signal::Lost`]. The tables have one entry for each validator at most.
 
 mod control;
+mod cpu_windows;
 mod inbound;
 mod link;
 #[cfg(test)]

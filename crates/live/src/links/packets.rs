@@ -53,8 +53,12 @@ impl Links {
             let is_background = messages.iter().any(|(_, it)| matches!(it, Message::Control(_)));
             let backlog =
                 if is_background { session.link.backlog() } else { session.link.live_backlog() };
+            // Declining spares this link's queue nothing if no answer is due, and it keeps back Stops and headers.
+            let is_harmless = session.link.waits_for_cpu(cx.now)
+                && messages.iter().all(|(_, it)| needs_no_answer(it));
             // A peer that declines our messages may be waiting for us to take its own.
             let is_backed_up = !messages.is_empty()
+                && !is_harmless
                 && (backlog >= MAX_BACKLOG * (1 + self.extra_scale)
                     || session.link.backlog_bytes() >= MAX_BACKLOG_BYTES)
                 && session.link.unanswered_probes() == 0;
@@ -190,4 +194,23 @@ impl Links {
                 .is_none_or(|session| session.armed != due || session.due() > due)
         })
     }
+}
+
+/// True for the messages that only tell their receiver something.
+fn needs_no_answer(message: &Message) -> bool {
+    use Message::*;
+    matches!(
+        message,
+        Announce(..)
+            | Stop(_)
+            | Extra(..)
+            | More(_)
+            | Reserve(..)
+            | Holding(..)
+            | Load(_)
+            | Subscribed { .. }
+            | Unsubscribe(_)
+            | Window(_)
+            | CpuWindow(_)
+    )
 }

@@ -255,10 +255,7 @@ impl Live {
             Input::BufferFilling { room_packets } => {
                 self.peers.links.share_buffer(cx, room_packets)
             }
-            Input::CpuLoad(load) => {
-                cx.records.on_cpu_load(cx.now, load);
-                self.peers.capacity.on_cpu_load(cx, load, self.peers.members.slot_duration());
-            }
+            Input::CpuLoad(load) => self.on_cpu_load(load),
             Input::Publishing { slot, block_bytes } => self.on_publishing(slot, block_bytes),
             Input::Publish(slot, block) => self.on_publish(slot, block),
             Input::Awaited(block) => self.dispersal.on_awaited(cx.now, block),

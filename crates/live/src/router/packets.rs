@@ -260,6 +260,7 @@ impl Live {
                 self.peers.capacity.on_want_train(cx, peer, train, self.peers.links.linked().len());
             }
             Message::Window(packets) => self.peers.links.on_window(cx.now, peer, packets),
+            Message::CpuWindow(packets) => self.peers.links.on_cpu_window(cx, peer, packets),
             Message::LimitTrains(kb_per_s) => {
                 self.peers.capacity.on_limit_trains(peer, f64::from(kb_per_s) * 1e3)
             }

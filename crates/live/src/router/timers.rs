@@ -30,6 +30,8 @@ const AMPLE_SLOT: Duration = Duration::from_millis(1500);
 /// It also keeps them if blocks leave a shorter pause than this. Those that move would not have found their balance
 /// when the next block begins, and a provider with one too many makes all of its subscribers late.
 const MOVING_TIME: Duration = Duration::from_millis(750);
+/// A backlog this long is no burst, and will soon have blocks refused.
+const LONG_BACKLOG: Duration = Duration::from_secs(1);
 /// Control that is held back asks again after this long, since a block that spreads frees its allowance.
 const RECHECK: Duration = Duration::from_millis(100);
 /// The tables that have an entry for each stored root are swept this often.
@@ -174,6 +176,22 @@ impl Live {
         links.set_fast_and_local(capacity.is_fast_and_local());
     }
 
+    pub(super) fn on_cpu_load(&mut self, load: f64) {
+        let (cx, Peers { members, links, capacity, .. }) = (&mut self.cx, &mut self.peers);
+        cx.records.on_cpu_load(cx.now, load);
+        capacity.on_cpu_load(cx, load, members.slot_duration());
+        if capacity.is_behind_for_cpu(cx.now) {
+            let room_bytes = capacity.cpu_room_bytes();
+            let overlay = self.overlays.of(members.current_epoch());
+            let lanes = 0..overlay.contacts().lane_count();
+            links.share_cpu(
+                cx,
+                room_bytes,
+                &Vec::from_iter(lanes.filter_map(|it| overlay.provider(it))),
+            );
+        }
+    }
+
     fn housekeeping(&mut self) {
         let now = self.cx.now;
         self.timers.housekeeping_at = now + HOUSEKEEPING;
@@ -204,10 +222,9 @@ impl Live {
             members.is_active(epoch).then_some(if sheds { turn } else { turn.min(Turn::Near) })
         };
         self.transfers.review_presence(now, env!(self));
-        self.overlays.set_backlog(
-            self.transfers.backlog(env!(self)),
-            self.transfers.is_behind(now, env!(self)),
-        );
+        let backlog = self.transfers.backlog(env!(self));
+        self.overlays.set_backlog(backlog, self.transfers.is_behind(now, env!(self)));
+        self.peers.capacity.set_backlogged(backlog > LONG_BACKLOG);
         self.overlays.review_overload(now, members.current_epoch(), &self.peers.for_overlay());
         self.overlays.tend(&mut self.cx, turn, self.transfers.takers(), &self.peers.for_overlay());
         self.evidence.tend(&mut self.cx, &self.peers);

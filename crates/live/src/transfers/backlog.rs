@@ -21,6 +21,8 @@ use crate::{Time, bounded, seconds};
 const USUAL_DELAY: Duration = Duration::from_millis(500);
 /// A growing backlog is up to this many times the delay of the blocks that have just come.
 const GROWTH: u32 = 2;
+/// On full cores it may be this many times. Links that are far faster let blocks in at several times the rate that they finish.
+const CPU_GROWTH: u32 = 4;
 /// A proposer's own is up to this many times the age of its oldest block.
 const OWN_GROWTH: u32 = 3;
 /// A delay is believed once so many blocks in a row have had it.
@@ -98,7 +100,11 @@ impl Transfers {
         let is_awaited = |it: &&Transfer| it.is_timed() && it.fetcher().is_some();
         let awaited = || self.memory.iter().filter(is_awaited);
         let oldest = awaited().max_by_key(|it| it.age(now));
+        if oldest.is_none() && env.peers.capacity.since_cpu_returned(now).is_some() {
+            self.delays.last = Default::default();
+        }
         let is_queue = self.delays.rate >= self.busy_rate(env)
+            || (env.peers.capacity.is_cpu_short() && env.peers.capacity.is_behind_for_cpu(now))
             || oldest.is_some_and(|it| it.inflow().is_coming(env.peers.capacity.downlink()));
         let ages = awaited().filter(|_| is_queue).map(|it| it.age(now));
         self.delays.review(now, usual_delay(env), ages);
@@ -137,6 +143,34 @@ impl Transfers {
     }
 
     pub fn backlog(&self, env: &Env) -> Duration {
+        let (capacity, lag) = (&env.peers.capacity, self.suspected_lag(env));
+        let needs = self.time_on_link(env);
+        if capacity.is_cpu_short() {
+            // The newest headers are still in the socket, and the oldest have waited there.
+            let unread = capacity.read_delay();
+            let backlog =
+                (needs.max(self.time_on_cores()) + unread).saturating_sub(usual_delay(env));
+            return backlog.min(CPU_GROWTH * (lag + unread.min(lag)));
+        }
+        // Providers may be further behind than this link is, which shows in the delay.
+        let backlog = needs.saturating_sub(usual_delay(env));
+        backlog.max(lag.min(needs.max(GROWTH * backlog))).min(GROWTH * lag)
+    }
+
+    /// How long full cores need for all that is awaited. The link's rate says nothing of that, and every block waits
+    /// for them, whether or not it is coming.
+    fn time_on_cores(&self) -> Duration {
+        let awaited = self.memory.iter().filter(|it| it.is_live() || it.is_overdue());
+        let bytes = awaited.map(|it| match it.fetcher() {
+            Some(_) => missing(it.held()),
+            None if it.is_decoding() => it.held().layout().block_bytes() as f64,
+            None => 0.0,
+        });
+        seconds(bytes.sum::<f64>() / self.delays.goodput.max(self.delays.rate).max(1.0))
+    }
+
+    /// How long the downlink needs for the blocks that are coming.
+    fn time_on_link(&self, env: &Env) -> Duration {
         let downlink = env.peers.capacity.downlink();
         let coming = self.memory.iter().map(Transfer::inflow).filter(|it| it.is_coming(downlink));
         // A block that has been queued for too long is fetched as an old one.
@@ -147,11 +181,7 @@ impl Transfers {
         let rate = downlink
             .min(env.overlays.of(env.peers.members.current_epoch()).contacts().cost().mean_uplink);
         let rate = bounded(WIRE_COST * self.delays.goodput, LEAST_GOODPUT * rate, rate);
-        let needs = seconds(bytes / rate.max(1.0));
-        let lag = self.suspected_lag(env);
-        // Providers may be further behind than this link is, which shows in the delay.
-        let backlog = needs.saturating_sub(usual_delay(env));
-        backlog.max(lag.min(needs.max(GROWTH * backlog))).min(GROWTH * lag)
+        seconds(bytes / rate.max(1.0))
     }
 }
 

@@ -20,7 +20,7 @@ use super::memory::Memory;
 use super::scheduler::{DEADLINE, pace};
 use super::seeder::chunk_cost;
 use super::transfer::Transfer;
-use super::{FLOWING, Transfers};
+use super::{FLOWING, MAX_OPEN_REQUESTS, Transfers};
 use crate::catalog::Meaning;
 use crate::cx::Cx;
 use crate::signal::{Alias, Demand, Signal};
@@ -82,21 +82,30 @@ impl Transfers {
         let full = self.busy_rate(env);
         let lag =
             if env.overlays.is_overloaded(now) { MAX_LAG } else { self.lag(env).min(MAX_LAG) };
+        // The lag of a shortage of CPU ends with it. What its senders have kept back then comes at once, or never.
+        let since_return = env.peers.capacity.since_cpu_returned(now);
+        let has_cpu_returned = since_return.is_some();
+        let (overdue, starved_after) =
+            if has_cpu_returned { (DEADLINE / 2, FLOWING) } else { (OVERDUE, STARVED_AFTER) };
         let backlog = self.shares.backlog(now).min(OVERDUE);
         let live = self.memory.iter_mut().filter(|it| it.is_live());
         let mut queue = Vec::from_iter(live.filter(|it| it.fetcher().is_some() || it.is_own()));
         queue.sort_by_key(|transfer| order.deadline(transfer));
         let (mut held_up, mut rate, mut latest_rate) = (IndexSet::EMPTY, 0.0, 0.0);
         let (mut newest, mut coming_slices) = (0, Vec::new());
-        let mut oldest_gaining = Duration::ZERO;
+        let (mut oldest_gaining, mut by_name) = (Duration::ZERO, 0);
         let (is_full, mut seekers) = (!is_clear(&env.peers.capacity), 0);
         for transfer in queue {
             transfer.measure_inflow(now);
-            transfer.set_lag(lag.max(order.debt(transfer).min(backlog)));
             // Later blocks may never stop passing it, and its lanes may have nothing more to send.
             let (age, idle) = (transfer.age(now), transfer.inflow().idle());
-            let is_starved = age > OVERDUE.max(oldest_gaining) && idle > STARVED_AFTER;
-            if idle <= STARVED_AFTER {
+            let is_starved = age > overdue.max(oldest_gaining) && idle > starved_after;
+            let lag = if is_starved && has_cpu_returned { Duration::ZERO } else { lag };
+            transfer.set_lag(lag.max(order.debt(transfer).min(backlog)));
+            if is_starved && since_return.is_some_and(|it| it.min(idle) > 2 * FLOWING) {
+                transfer.check_for_stall(now);
+            }
+            if idle <= starved_after && !(has_cpu_returned && transfer.is_own()) {
                 oldest_gaining = oldest_gaining.max(age + FLOWING);
             }
             if latest_rate > full && !is_starved {
@@ -115,6 +124,14 @@ impl Transfers {
             let awaits_slices = transfer.label().is_block() && coming_slices.contains(&stream);
             seekers += usize::from(!transfer.is_own());
             let has_no_room = (rate > least && !is_starved) || (is_full && seekers > MAX_SEEKERS);
+            // Holders drop further requests. And to pause one of these would call off what it has just asked for.
+            let is_by_name = transfer.fetcher().is_some_and(|it| !it.follows_lanes());
+            by_name += usize::from(is_by_name);
+            let has_no_room = if has_cpu_returned && is_by_name {
+                by_name >= MAX_OPEN_REQUESTS
+            } else {
+                has_no_room
+            };
             if (has_no_room || awaits_slices) && !transfer.is_own() {
                 held_up.insert(transfer.alias().into());
             }

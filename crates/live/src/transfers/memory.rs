@@ -129,7 +129,7 @@ impl Entry {
     }
 
     /// Whether it is a block that has its verdict and is saved, and that nobody is drawing on.
-    fn is_spent(&self, now: Time) -> bool {
+    fn is_spent(&self, now: Time, env: &Env) -> bool {
         let transfer = &self.transfer;
         let idle = now - transfer.used_at();
         idle > FLOWING
@@ -138,6 +138,7 @@ impl Entry {
             && transfer.held().has_verdict()
             && !(transfer.is_own() || transfer.is_rationing())
             && (idle > IDLE || !transfer.is_owed())
+            && !transfer.is_owed_to_short_peer(now, env)
     }
 }
 
@@ -285,7 +286,7 @@ impl Memory {
         let mut bytes = self.iter().map(Transfer::bytes).sum::<u64>();
         while (count >= self.max_count || bytes >= self.max_bytes)
             && let Some(skipped) =
-                self.entries[position..].iter().position(|it| it.is_spent(cx.now))
+                self.entries[position..].iter().position(|it| it.is_spent(cx.now, env))
         {
             position += skipped;
             let spent = &self.entries[position];
@@ -493,14 +494,14 @@ impl Memory {
         });
         let is_backlogged = self.iter().any(|it| it.is_owed() && now - it.used_at() < FLOWING);
         let is_overloaded = env.overlays.is_overloaded(now);
+        let is_cpu_behind = env.peers.capacity.is_behind_for_cpu(now);
         let blocks = self.entries.touch_all().iter_mut().filter(|e| e.transfer.label().is_block());
         for Entry { transfer, is_reported_late, .. } in blocks {
             let patience = if transfer.is_overdue() { OVERDUE_IDLE } else { IDLE };
             let is_stalled = now - transfer.gained_at() > patience;
             if transfer.is_live() && transfer.fetcher().is_some() {
-                let is_coming = transfer.may_outlast_slot()
-                    && (is_overloaded || !is_stalled)
-                    && transfer.age(now) < MAX_QUEUED;
+                let is_queued = transfer.may_outlast_slot() && (is_overloaded || !is_stalled);
+                let is_coming = (is_queued || is_cpu_behind) && transfer.age(now) < MAX_QUEUED;
                 let is_over = (transfer.id().slot < first_live && !is_coming)
                     || (is_stalled && transfer.age(now) > LIVE_GIVE_UP);
                 if (is_over || transfer.age(now) > live_for)
@@ -527,11 +528,14 @@ impl Memory {
                     false => LIVE_FOR,
                 };
                 // Its feeds may be waiting behind earlier blocks.
-                let is_owed = transfer.is_owed() && is_backlogged && transfer.age(now) < MAX_QUEUED;
+                let is_owed = || {
+                    (is_backlogged && transfer.is_owed())
+                        || transfer.is_owed_to_short_peer(now, env)
+                };
                 if !transfer.is_decoding()
-                    && !is_owed
                     && transfer.age(now) > stay
                     && (now - transfer.used_at() > IDLE || transfer.age(now) > stay.max(live_for))
+                    && !(transfer.age(now) < MAX_QUEUED && is_owed())
                 {
                     transfer.retire(cx);
                 }

@@ -315,6 +315,13 @@ impl Transfer {
         self.lag = if is_limited { lag } else { Duration::ZERO };
     }
 
+    /// Ends the time that its lanes were given in a backlog which is over.
+    pub fn check_for_stall(&mut self, now: Time) {
+        if let State::Fetching(fetcher) = &mut self.state {
+            fetcher.check_for_stall(now);
+        }
+    }
+
     pub fn lag(&self) -> Duration {
         self.lag
     }

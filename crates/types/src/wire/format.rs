@@ -227,6 +227,7 @@ impl Field for Message {
             }
             Self::LimitTrains(kb_per_s) => sink.put(&20u8).put(kb_per_s),
             Self::Window(packets) => sink.put(&31u8).put(packets),
+            Self::CpuWindow(packets) => sink.put(&45u8).put(packets),
             Self::AnnounceBlob(alias, header) => sink.put(&21u8).put(alias).put(&**header),
             Self::More(block) => sink.put(&22u8).put(block),
             Self::Follow(block, portion) => sink.put(&23u8).put(block).put(portion),
@@ -286,6 +287,7 @@ impl Field for Message {
             },
             20 => Self::LimitTrains(get(input)?),
             31 => Self::Window(get(input)?),
+            45 => Self::CpuWindow(get(input)?),
             21 => Self::AnnounceBlob(get(input)?, Arc::new(get(input)?)),
             22 => Self::More(get(input)?),
             23 => Self::Follow(get(input)?, get(input)?),

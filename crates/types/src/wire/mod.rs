@@ -265,6 +265,8 @@ pub enum Message {
     LimitTrains(u32),
     /// For the next minute, my socket's buffer has room for only so many of your packets.
     Window(u16),
+    /// My cores are full. For a short time, keep only so many of your packets waiting in my socket.
+    CpuWindow(u16),
     /// From a follower, for an old block or a live one that has come short: send me this as you come to hold it.
     Follow(BlockId, Box<relay::Portion>),
     /// A message about the followers' relay trees.

@@ -251,6 +251,7 @@ fn example_packets(header: Header, receipt: &Receipt) -> Vec<(&'static str, Pack
             },
         ),
         ("Window", saying(Message::Window(64))),
+        ("CpuWindow", saying(Message::CpuWindow(64))),
         (
             "report",
             Packet {

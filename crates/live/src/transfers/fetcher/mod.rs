@@ -451,6 +451,11 @@ impl Fetcher {
         self.quota.as_ref().map_or(millis(self.tuning.stall_ms), loaded)
     }
 
+    /// Has the next tick check for a stall.
+    pub fn check_for_stall(&mut self, now: Time) {
+        self.check_at = self.check_at.min(now);
+    }
+
     /// Whether the subscriptions have nearly stopped bringing chunks.
     fn has_stalled(&mut self, now: Time, held: &Verified) -> bool {
         let least = held.layout().k() / STALL_PART;

@@ -1,0 +1,68 @@
+//! Cores that carry less than the load: that costs time and refusals, and ends with the shortage.
+
+use swell_lab::history::Event;
+use swell_lab::plan::{Overrides, Plan};
+use swell_lab::scenario::Scenario;
+use swell_protocol::Dropped;
+
+use crate::harness::{Outcome, run};
+
+/// Runs validators whose links are far faster than their cores.
+fn on_fast_links(count: usize, rest: &str) -> Outcome {
+    let text = format!(
+        "seed = 1
+         warm_up_s = 8
+         validators = {{ count = {count}, classes = [{{ name = 'all', mbps = 100 }}] }}
+         network = {{ regions = 'world' }}
+         {rest}"
+    );
+    run(Plan::resolve(&Scenario::parse(&text).unwrap(), Overrides::default()).unwrap())
+}
+
+/// When each block was published, in seconds from the first, and when its last receiver had rebuilt it. The second time
+/// is absent if the block was refused, and infinite if it never came.
+fn blocks(outcome: &Outcome) -> Vec<(f64, Option<f64>)> {
+    let (plan, records) = (&outcome.history.run.plan, &outcome.history.records);
+    let first_s = plan.slot_start(plan.first_slot).as_secs_f64();
+    let root_of = |wanted| {
+        records.iter().find_map(|it| match it.event {
+            Event::PubRoot { block, root, .. } if block == wanted => Some((it.node, root)),
+            _ => None,
+        })
+    };
+    let through_s = |(proposer, wanted)| {
+        let rebuilt_s = |validator| {
+            let mut own = records.iter().filter(|it| it.node == validator);
+            let timing =
+                own.find(|it| matches!(it.event, Event::Timing { root, .. } if root == wanted));
+            timing.map_or(f64::INFINITY, |it| it.t_s - first_s)
+        };
+        (0..plan.validators.len()).filter(|&it| it != proposer).map(rebuilt_s).fold(0.0, f64::max)
+    };
+    let published_s =
+        |block: usize| plan.slot_start(plan.blocks[block].slot).as_secs_f64() - first_s;
+    Vec::from_iter((0..plan.blocks.len()).map(|it| (published_s(it), root_of(it).map(through_s))))
+}
+
+/// The longest time of the accepted blocks that were published from this second on.
+fn slowest_s(blocks: &[(f64, Option<f64>)], from_s: f64) -> f64 {
+    let later = blocks.iter().filter(|it| it.0 >= from_s);
+    later.filter_map(|&(at_s, through_s)| Some(through_s? - at_s)).fold(0.0, f64::max)
+}
+
+#[test]
+fn blocks_are_accepted_and_on_time_again_soon_after_a_shortage_at_all_nodes() {
+    let outcome = on_fast_links(
+        8,
+        "tail_s = 2
+         node = { slot_s = 0.2, cpu = { cores = 0.1 } }
+         blocks = { count = 60, size_mb = 0.16, proposers_per_slot = 4 }
+         events = [{ at_s = 1, for_s = 5, do = { cores = 0.25 } }]",
+    );
+    let blocks = blocks(&outcome);
+    let [all_s, later_s] = [0.0, 10.0].map(|from_s| slowest_s(&blocks, from_s));
+    assert!(all_s < 12.0 && later_s < 2.0, "{all_s} s, and later {later_s} s");
+    assert!(blocks.iter().all(|&(at_s, through_s)| at_s < 8.0 || through_s.is_some()));
+    let unchecked = outcome.total(|it| it.dropped.get(Dropped::UncheckablePiece));
+    assert!(unchecked < 200, "{unchecked} pieces were dropped unchecked");
+}
