@@ -12,4 +12,4 @@
 
 **Cost.** Two kinds of message, once on each link. A follower's supply waits for a round trip and a sync.
 
-**What is left.** K29: an upstream of the last release, or one with no place for the follower, keeps no record, and the supply still succeeds. An upstream that is wiped has the records again only once the follower has found it, some seconds later.
+**What is left.** An upstream of the last release, or one with no place for the follower, keeps no record: see [K29](bug-K29-upstreams-that-keep-no-records.md). An upstream that is wiped has the records again only once the follower has found it, some seconds later.

@@ -2,14 +2,18 @@
 //!
 //! To replace all records, a new file is written and synced, and then the older ones are deleted. A power
 //! cut in between leaves both sets. A reader finds frames by their magic number, so damage costs only its frame.
+//!
+//! A follower has a second such log outside the data directory, for its own records that no upstream keeps.
 
 use std::collections::BTreeSet;
-use std::io;
+use std::io::{self, ErrorKind};
+use std::path::PathBuf;
 
+use swell_protocol::custody::APART;
 use swell_protocol::wire::{Field, List};
 use swell_protocol::{PinRecord, PublicKey};
 
-use crate::disk::{Disk, remove_if_there};
+use crate::disk::{Directory, Disk, remove_if_there};
 use crate::frame::{MAGIC, Seal};
 
 const SUFFIX: &str = ".pins";
@@ -30,16 +34,81 @@ struct Update {
     is_all: bool,
 }
 
+/// Both logs.
 #[derive(Default)]
-pub(crate) struct PinLog {
+pub(crate) struct PinLogs {
+    main: PinLog,
+    /// The log of the records whose owner is [`APART`], and its folder, which is made for the first of them.
+    apart: Option<(PinLog, PathBuf)>,
+}
+
+impl PinLogs {
+    pub fn keep_apart(&mut self, folder: PathBuf) {
+        self.apart = Some((PinLog::default(), folder));
+    }
+
+    /// The records in the files that have not been read yet, oldest first, and why any file is still unread.
+    pub fn read(&mut self, disk: &dyn Disk, seal: &Seal) -> (Vec<Record>, Option<String>) {
+        let (mut records, mut trouble) = self.main.read(disk, seal);
+        if let Some((log, folder)) = self.apart.as_mut().filter(|it| it.1.is_dir())
+            && let Ok(disk) = Directory::new(&*folder)
+        {
+            let (apart, cause) = log.read(&disk, seal);
+            records.extend(apart);
+            trouble = trouble.or(cause.map(|it| format!("{}: {it}", folder.display())));
+        }
+        (records, trouble)
+    }
+
+    /// The data directory has been replaced.
+    pub fn forget_files(&mut self) {
+        self.main.known.clear();
+    }
+
+    pub fn add(&mut self, records: Vec<Record>, is_all: bool) {
+        let (apart, main): (Vec<_>, _) = records.into_iter().partition(|it| it.0 == APART);
+        self.main.add(main, is_all);
+        if let Some((log, _)) = &mut self.apart
+            && !(apart.is_empty() && log.known.is_empty())
+        {
+            log.add(apart, is_all);
+        }
+    }
+
+    /// Writes and syncs what was added. After a failure it is still due.
+    pub fn flush(&mut self, disk: &dyn Disk, seal: &Seal) -> io::Result<()> {
+        self.main.flush(disk, seal)?;
+        let Some((log, folder)) = self.apart.as_mut().filter(|it| it.0.is_due()) else {
+            return Ok(());
+        };
+        match Directory::new(&*folder).and_then(|disk| log.flush(&disk, seal)) {
+            // Like a second guard file, it is done without where the operator has given it no place.
+            Err(it)
+                if [ErrorKind::PermissionDenied, ErrorKind::ReadOnlyFilesystem]
+                    .contains(&it.kind()) =>
+            {
+                tracing::warn!(
+                    "cannot write to {} ({it}), and no upstream keeps the records of this node's supplies, so an \
+                     emptied data directory loses them; set `guard_dir` to a folder that this node may write to",
+                    folder.display()
+                );
+                self.apart = None;
+                Ok(())
+            }
+            outcome => outcome,
+        }
+    }
+}
+
+#[derive(Default)]
+struct PinLog {
     /// The files that have been read or written. No other is deleted.
     known: BTreeSet<u64>,
     due: Update,
 }
 
 impl PinLog {
-    /// The records in the files that have not been read yet, oldest first, and why any file is still unread.
-    pub fn read(&mut self, disk: &dyn Disk, seal: &Seal) -> (Vec<Record>, Option<String>) {
+    fn read(&mut self, disk: &dyn Disk, seal: &Seal) -> (Vec<Record>, Option<String>) {
         let (mut records, mut trouble) = (Vec::new(), None);
         let listed = numbers(disk)
             .inspect_err(|error| trouble = Some(format!("the data directory: {error}")));
@@ -52,12 +121,7 @@ impl PinLog {
         (records, trouble)
     }
 
-    /// The directory has been replaced.
-    pub fn forget_files(&mut self) {
-        self.known.clear();
-    }
-
-    pub fn add(&mut self, records: Vec<Record>, is_all: bool) {
+    fn add(&mut self, records: Vec<Record>, is_all: bool) {
         if is_all {
             self.due = Update { records, is_all };
         } else {
@@ -65,9 +129,12 @@ impl PinLog {
         }
     }
 
-    /// Writes and syncs what was added. After a failure it is still due.
-    pub fn flush(&mut self, disk: &dyn Disk, seal: &Seal) -> io::Result<()> {
-        if !self.due.is_all && self.due.records.is_empty() {
+    fn is_due(&self) -> bool {
+        self.due.is_all || !self.due.records.is_empty()
+    }
+
+    fn flush(&mut self, disk: &dyn Disk, seal: &Seal) -> io::Result<()> {
+        if !self.is_due() {
             return Ok(());
         }
         let number = match self.known.last() {

@@ -65,7 +65,7 @@ pub struct Store {
     witness: witness::Witness,
     ages: Mutex<ages::Ages>,
     tombstones: Mutex<tombstones::Tombstones>,
-    pins: Mutex<pins::PinLog>,
+    pins: Mutex<pins::PinLogs>,
     hints: Mutex<notes::Hints>,
     jobs: Mutex<jobs::Jobs>,
     /// Held for a whole run of [`Queue::Write`].

@@ -139,7 +139,7 @@ def test_a_supply_in_a_cut_is_refused_or_outlasts_a_wipe(network, trigger, role)
 
 
 @pytest.mark.bug("K29")
-@pytest.mark.open
+@pytest.mark.loss
 def test_a_follower_whose_upstreams_keep_no_records_gets_its_supply_back(network, release, trigger):
     """In the control the disk is kept."""
     net = network(2, "--slot-ms", 1000)
@@ -151,3 +151,21 @@ def test_a_follower_whose_upstreams_keep_no_records_gets_its_supply_back(network
     net[0].wait_ready().supply(data)
     restart(net, [follower], wiped=[follower] if trigger else [])
     assert follower.wait_ready().custody(root)
+
+
+@pytest.mark.bug("K40")
+@pytest.mark.open
+def test_a_follower_on_a_new_host_gets_a_supply_back_that_no_upstream_has_recorded(
+    network, release, trigger
+):
+    """In the control only the data directory is lost."""
+    net = network(2, "--slot-ms", 1000)
+    follower = net.add_follower(net[:1])
+    net.start(build=release)
+    follower.start(build=net.build).wait_ready()
+    data = block(100_000)
+    reply = follower.offer_supply(data)
+    net[0].wait_ready().supply(data)
+    follower.kill()
+    follower.disk.wipe_host() if trigger else follower.disk.wipe()
+    assert not reply or follower.start().wait_ready().custody(reply.root)

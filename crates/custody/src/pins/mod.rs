@@ -33,6 +33,7 @@ use swell_types::{Claim, ClaimKey, Config, PeerId, PinRecord, PublicKey, Slot, T
 
 pub use self::admission::Admission;
 pub use self::dating::{Dating, LAST_SLOT};
+pub use self::followers::APART;
 use self::log::RecordLog;
 use self::lost::LostPins;
 use self::outbox::{Fanout, Outbox};
@@ -127,14 +128,32 @@ impl Pins {
         root: Root,
         saved: &[Claim],
     ) -> bool {
-        if saved.iter().any(|claim| claim.key() == ClaimKey::Pinned) {
-            self.record_pin_at_home(cx, holdings, root);
-        }
         let has_pin = saved.iter().any(|claim| PINS.contains(&claim.key()));
         if has_pin {
             self.outbox.record_pin(cx, holdings, root);
         }
+        if saved.iter().any(|claim| claim.key() == ClaimKey::Pinned) {
+            self.record_pin_at_home(cx, holdings, root);
+        }
         has_pin
+    }
+
+    /// The disk has ended a sync of the log of records.
+    pub fn on_log_synced(&mut self, cx: &mut Cx, is_synced: bool) {
+        let apart = std::mem::take(&mut self.log.syncing_apart);
+        self.log.on_synced(cx, is_synced);
+        if is_synced && !apart.is_empty() {
+            self.outbox.on_kept_apart(cx, apart);
+        }
+    }
+
+    /// Restores the pins whose records this follower has kept outside its data directory, as if a keeper had returned them.
+    pub fn restore_kept_apart(&mut self, cx: &mut Cx, holdings: &mut Holdings) {
+        let places = self.log.records.list(APART).into_iter().flat_map(|list| list.items(0));
+        let records = places.filter_map(|it| self.log.records.get(cx.now, APART, it.root));
+        for record in Vec::from_iter(records) {
+            self.restore_record(cx, holdings, cx.members.key(), &record);
+        }
     }
 
     /// Pins a published block that this node has saved, and of which it has no share. It has given a receipt for the
@@ -166,14 +185,15 @@ impl Pins {
             && let Some(entry) = holdings.ledger.get(root)
             && let Some(pin) = entry.lease(ClaimKey::Pinned)
         {
+            let term = pin.stated_term(cx.now, &holdings.ledger.retention);
+            let is_apart = cx.is_follower()
+                && self.outbox.contains(root)
+                && self.outbox.keepers().next().is_none();
             self.log.keep_own(
                 cx,
                 holdings,
-                own_record(
-                    cx.config,
-                    entry.commitment,
-                    pin.stated_term(cx.now, &holdings.ledger.retention),
-                ),
+                own_record(cx.config, entry.commitment, term),
+                is_apart,
             );
         }
     }
@@ -254,6 +274,16 @@ impl Pins {
     ) -> Returned {
         let upstream = cx.config.upstreams.get(peer.index()).copied();
         let Some(keeper) = validator_key(cx, peer).or(upstream) else { return Returned::Settled };
+        self.restore_record(cx, holdings, keeper, record)
+    }
+
+    fn restore_record(
+        &mut self,
+        cx: &mut Cx,
+        holdings: &mut Holdings,
+        keeper: PublicKey,
+        record: &PinRecord,
+    ) -> Returned {
         // The tag covers the slot and the retention, but not the time.
         let term = holdings.ledger.retention.bound(record.term);
         let owed_slot = holdings.ledger.retention.owed_slot(term);

@@ -79,6 +79,8 @@ pub struct Outbox {
     current: usize,
     /// The upstreams that have passed over this follower's request to keep its records.
     pub non_keepers: BTreeSet<PeerId>,
+    /// The pins whose records this follower has synced outside its data directory.
+    apart: BTreeSet<Root>,
     /// The pins up to this number are recorded.
     recorded: u64,
     /// When the wait for the next pin to be recorded began.
@@ -189,13 +191,15 @@ impl Outbox {
         let has_few =
             |root| self.numbers.get(&root).is_some_and(|it| !self.log_for_all.contains_key(it));
         // A follower's upstreams become its keepers only once they have answered.
-        let expects_keeper = !current.is_empty()
-            || (cx.is_follower() && !self.non_keepers.iter().any(|&it| cx.is_live(it)));
+        let expects_keeper = !current.is_empty() || cx.is_follower();
+        let is_own_keeper = current.is_empty() && self.non_keepers.iter().any(|&it| cx.is_live(it));
         let is_unrecorded = |root| {
             let recorded = if has_few(root) { by_few } else { Some(self.recorded) };
-            expects_keeper && self.numbers.get(&root).copied() > recorded
+            expects_keeper
+                && self.numbers.get(&root).copied() > recorded
+                && !(is_own_keeper && self.apart.contains(&root))
         };
-        let is_cut_off = by_live.is_none();
+        let is_cut_off = by_live.is_none() && !is_own_keeper;
         if is_cut_off {
             self.waiting_since = cx.now;
         }
@@ -256,7 +260,13 @@ impl Outbox {
         if let Some(number) = self.numbers.remove(&root) {
             self.log.remove(&number);
             self.log_for_all.remove(&number);
+            self.apart.remove(&root);
         }
+    }
+
+    pub fn on_kept_apart(&mut self, cx: &mut Cx, roots: Vec<Root>) {
+        self.apart.extend(roots.into_iter().filter(|root| self.numbers.contains_key(root)));
+        self.settle(cx);
     }
 
     /// The keeper may have lost its records, so it is asked where it stands.

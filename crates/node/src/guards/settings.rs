@@ -132,7 +132,8 @@ impl GuardSettings {
         }
     }
 
-    /// Opens the guard files. A follower signs no header, and has only the data directory's.
+    /// Opens the guard files. A follower signs no header, and has only the data directory's. In place of the second, it
+    /// has a folder for the records of its supplies.
     pub fn open_files(
         &self,
         (config, network): (&Config, &Network),
@@ -140,6 +141,9 @@ impl GuardSettings {
         options: Options,
     ) -> GuardFiles {
         if !config.upstreams.is_empty() {
+            let name = format!("supplied-{}-{}", &network.key[..8], network.id);
+            let folder = Places { name, ..self.places(network) }.second();
+            folder.into_iter().for_each(|folder| store.keep_pins_apart(folder));
             return GuardFiles::default();
         }
         GuardFiles::open(&self.places(network), self.keeps_second_file(), (config, store), options)

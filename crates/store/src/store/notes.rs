@@ -190,6 +190,12 @@ impl Store {
         Ok(())
     }
 
+    /// Names a folder outside the data directory, for a follower's own records that no upstream keeps, and reads it.
+    pub fn keep_pins_apart(&self, folder: std::path::PathBuf) {
+        locked(&self.pins).keep_apart(folder);
+        self.read_pins();
+    }
+
     pub(crate) fn read_pins(&self) {
         let (records, trouble) = locked(&self.pins).read(&*self.disk, &self.seal);
         self.announce(DiskNews::Pins(records));

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use swell_types::seam::{Command, Link, Links};
 use swell_types::wire::Control;
 use swell_types::wire::lookup::Lookup;
-use swell_types::{Checked, FollowerId, Membership, Slot};
+use swell_types::{Checked, DiskError, FollowerId, Membership, PinRecord, PublicKey, Slot};
 
 use super::super::drains::lowered::lower;
 use super::super::expiry::{named_and_published, without_schedule};
@@ -26,6 +26,8 @@ struct Follower {
     links: Links,
     /// Whether each supply has succeeded.
     recorded: Vec<bool>,
+    /// The records that its disk has synced. It is absent while those syncs fail.
+    records: Option<Vec<(PublicKey, PinRecord)>>,
 }
 
 /// Validators, and followers that get each block as soon as they fetch it.
@@ -65,6 +67,7 @@ impl Tree {
             upstreams: upstreams.into(),
             links,
             recorded: Vec::new(),
+            records: Some(Vec::new()),
         });
         for (&upstream, number) in upstreams.iter().zip(0..) {
             if upstream < FIRST && !net.is_running(upstream) {
@@ -123,6 +126,11 @@ impl Tree {
                         self.mail.push_back((node, self.net.verdict(fetch.commitment.root())));
                     }
                     Output::Recorded(_, is_kept) => it.recorded.push(is_kept),
+                    Output::Disk(DiskJob::Pins { records, is_all: false }) => {
+                        let outcome = it.records.as_mut().map(|it| it.extend(records));
+                        let news = Input::Disk(DiskNews::PinsSaved(outcome.ok_or(DiskError)));
+                        it.custody.handle(self.net.now, &it.members, news);
+                    }
                     Output::Disk(DiskJob::Save(save)) => {
                         let news = Input::Disk(DiskNews::Saved(save.id, Ok(())));
                         it.custody.handle(self.net.now, &it.members, news);

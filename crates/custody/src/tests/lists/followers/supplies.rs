@@ -1,8 +1,8 @@
 //! A follower's supply succeeds only once an upstream that keeps records has synced its record.
 
+use swell_types::Term;
 use swell_types::wire::List;
 use swell_types::wire::repair::Repair;
-use swell_types::{PinRecord, Term};
 
 use super::*;
 
@@ -69,9 +69,15 @@ fn strangers_that_fill_the_followers_room_stop_no_supply() {
 }
 
 #[test]
-fn an_upstream_that_keeps_no_records_is_not_waited_for() {
+fn beside_an_upstream_that_keeps_no_records_a_supply_waits_for_the_followers_own_record() {
     let mut tree = Tree::new(Net::new(4, 0, by_default));
     tree.alter = |it| !matches!(it, Control::Repair { message: Repair::KeepPins { .. } });
     let node = tree.follow(&[0]);
-    assert!(tree.supply(node, 0).1);
+    let (root, has_succeeded) = tree.supply(node, 0);
+    let records = tree.followers[0].records.take().unwrap();
+    assert!(
+        has_succeeded
+            && records.iter().any(|it| (it.0, it.1.commitment.root()) == (crate::APART, root))
+    );
+    assert!(!tree.supply(node, 0).1);
 }
