@@ -192,10 +192,10 @@ impl Passes {
         self.checks = 0;
     }
 
-    fn is_due(now: Time, pass: &Pass) -> bool {
+    fn is_due(now: Time, pass: &Pass, patience: Duration) -> bool {
         match pass.step {
             Step::Due(at) => now >= at,
-            Step::Asked { at, .. } => now - at >= ASK_AGAIN,
+            Step::Asked { at, .. } => now - at >= ASK_AGAIN + 2 * patience,
         }
     }
 
@@ -222,7 +222,9 @@ impl Passes {
         };
         let mut free = readers.saturating_sub(self.running.values().filter(is_reading).count());
         let leaders = if readers > 0 { self.leaders() } else { Vec::new() };
-        let mut due = Vec::from_iter(self.running.iter_mut().filter(|it| Self::is_due(now, it.1)));
+        let patience = cx.links.search_budget.map_or(Duration::ZERO, |it| it.patience);
+        let mut due =
+            Vec::from_iter(self.running.iter_mut().filter(|it| Self::is_due(now, it.1, patience)));
         due.sort_by_key(|(_, pass)| match pass.step {
             Step::Due(at) | Step::Asked { at, .. } => at,
         });

@@ -25,6 +25,8 @@ const LOOSENING: Duration = Duration::from_millis(1000);
 const PIECES_PER_FLOOR: f64 = 300.0;
 /// The rate of pieces is averaged over about this long.
 const PIECES_SPAN: Duration = Duration::from_secs(2);
+/// Above the ceiling on links, dials grow with the room on the CPU only by one part in so many.
+const CEILING_PART: f64 = 16.0;
 /// Each kind saves up for this long.
 const BURST: Duration = Duration::from_secs(1);
 /// No kind waits longer for what it has overspent.
@@ -47,6 +49,8 @@ pub(crate) enum Repair {
     Progress,
     /// Custody's questions for a root.
     Search,
+    /// Comparisons of lists with peers, after this node has stalled.
+    Comparison,
     /// Questions and requests to other members of a troubled lane.
     Race,
     /// Reports of load.
@@ -64,7 +68,7 @@ pub(crate) enum Repair {
 }
 
 impl Repair {
-    const ALL: [Self; 12] = {
+    const ALL: [Self; 13] = {
         use Repair::*;
         [
             Request,
@@ -72,6 +76,7 @@ impl Repair {
             CustodyLookup,
             Progress,
             Search,
+            Comparison,
             Race,
             Report,
             Horizon,
@@ -85,7 +90,7 @@ impl Repair {
     /// The units a second that are left at full load, when no piece arrives.
     fn floor(self) -> f64 {
         match self {
-            Self::Request | Self::Lookup | Self::Search | Self::Report => 8.0,
+            Self::Request | Self::Lookup | Self::Search | Self::Comparison | Self::Report => 8.0,
             Self::Race | Self::Receipts => 6.0,
             Self::CustodyLookup | Self::Progress | Self::Horizon => 4.0,
             Self::Dial | Self::Scout => 1.0,
@@ -200,7 +205,9 @@ impl RepairBudget {
         for (kind, bucket) in Repair::ALL.into_iter().zip(&mut self.buckets) {
             let gain = match kind {
                 // Each link costs both ends CPU for as long as it lasts, which no piece pays for.
-                Repair::Dial | Repair::Scout if conditions.has_enough_links => 1.0,
+                Repair::Dial | Repair::Scout if conditions.has_enough_links => {
+                    (ease / CEILING_PART).max(1.0)
+                }
                 Repair::Dial | Repair::Scout => ease,
                 _ => ease * earned,
             };

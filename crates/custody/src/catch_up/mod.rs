@@ -235,7 +235,10 @@ impl CatchUp {
     }
 
     fn room(&self, cx: &Env) -> usize {
-        PASSES_PER_TICK[usize::from(cx.links.is_capped)].saturating_sub(self.passes_in_tick)
+        let usual = PASSES_PER_TICK[usize::from(cx.links.is_capped)];
+        // On full cores a node stalls again and again. To read every link each time would keep them full.
+        let budget = cx.links.search_budget.filter(|_| self.has_been_complete);
+        budget.map_or(usual, |it| it.lists.min(usual)).saturating_sub(self.passes_in_tick)
     }
 
     /// Begins a pass through the list of each link that is due.

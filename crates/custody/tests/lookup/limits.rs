@@ -261,7 +261,8 @@ fn a_root_that_peers_have_long_forgotten_is_expired_if_its_slot_is_named() {
 #[test]
 fn a_search_keeps_to_a_tight_budget_and_still_reaches_every_validator() {
     let mut net = Network::of(140);
-    net.search_budget = Some(SearchBudget { finds: 2, dials: 1 });
+    net.search_budget =
+        Some(SearchBudget { finds: 2, dials: 1, lists: 2, patience: Duration::ZERO });
     net.run(1.0);
     net.handle(0, Input::Fetch(root(0), net.now + Duration::from_secs(60)));
     let asked = |net: &Network| net.nodes.iter().filter(|it| !it.wanted.is_empty()).count();

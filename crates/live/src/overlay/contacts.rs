@@ -48,6 +48,13 @@ const MAX_LINKS_FOR_TRIALS: usize = 200;
 /// Even the slowest member has room for this many subscribers.
 pub(super) const MIN_ROOM: usize = 4;
 
+/// Whether a dial to a contact must pass the [gate](Links::pass_gate).
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Need {
+    Planned,
+    Optional,
+}
+
 struct Contact {
     peer: PeerId,
     /// When it is dropped, unless it is used again.
@@ -298,7 +305,7 @@ impl Contacts {
 
     /// Makes a member a contact, or keeps it as one, and links to it.
     pub(super) fn keep(&mut self, cx: &mut Cx, peer: PeerId, view: &View) {
-        self.keep_for(cx, peer, view.links.linger(), view);
+        self.keep_for(cx, peer, view.links.linger(), Need::Optional, view);
     }
 
     /// Keeps a member that may become a provider. Where fewer are tried at once, each is let go sooner.
@@ -307,6 +314,7 @@ impl Contacts {
             cx,
             peer,
             view.links.linger() * self.trials() as u32 / MAX_TRIALS as u32,
+            Need::Optional,
             view,
         );
     }
@@ -333,7 +341,7 @@ impl Contacts {
         }
     }
 
-    fn keep_for(&mut self, cx: &mut Cx, peer: PeerId, linger: Duration, view: &View) {
+    fn keep_for(&mut self, cx: &mut Cx, peer: PeerId, linger: Duration, need: Need, view: &View) {
         let lane = self.seat(peer).expect("only members are contacts").lane;
         let until = cx.now + linger;
         match self.by_lane[lane].iter_mut().find(|contact| contact.peer == peer) {
@@ -341,7 +349,9 @@ impl Contacts {
             None => self.by_lane[lane].push(Contact { peer, until, drawn_until: Time::ZERO }),
         }
         let dials = view.can_dial(cx.now, &self.epoch, peer)
-            && (self.is_deserted(lane, view) || view.links.pass_gate(cx, peer, Repair::Dial));
+            && (need == Need::Planned
+                || self.is_deserted(lane, view)
+                || view.links.pass_gate(cx, peer, Repair::Dial));
         let signal = if dials { Signal::Connect } else { Signal::Keep };
         cx.raise(signal(peer, linger));
     }
@@ -429,7 +439,10 @@ impl Contacts {
     ) {
         let now = cx.now;
         let mut sample: Vec<_> = self.working_sample(now, lane, view).collect();
-        let may_draw = *dials > 0 && self.affords_dial(cx, lane, view);
+        // To replace a member that has fallen silent is repair. To fill an empty place is not.
+        let need =
+            if self.sample(now, lane).count() < size { Need::Planned } else { Need::Optional };
+        let may_draw = *dials > 0 && (need == Need::Planned || self.affords_dial(cx, lane, view));
         if may_draw && (sample.len() < size || cx.rng.random_bool(RENEWAL_CHANCE)) {
             let eligible = self.epoch.lanes().members(lane).iter().copied().filter(|&peer| {
                 self.is_core(peer)
@@ -445,7 +458,7 @@ impl Contacts {
             }
         }
         for &peer in &sample[sample.len().saturating_sub(size)..] {
-            self.keep(cx, peer, view);
+            self.keep_for(cx, peer, view.links.linger(), need, view);
             let contact = self.by_lane[lane].iter_mut().find(|contact| contact.peer == peer);
             let contact = contact.expect("it has just been kept");
             contact.drawn_until = contact.until;

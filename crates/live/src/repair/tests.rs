@@ -76,6 +76,8 @@ fn pieces_earn_messages_but_no_dials_and_a_lighter_load_allows_both_up_to_the_ce
     for kind in [Repair::Dial, Repair::Scout] {
         assert!(is_about(gain(kind, FULL, pieces), 1.0) && is_about(gain(kind, lighter, 0), 15.0));
         assert!(is_about(gain(kind, Conditions { has_enough_links: true, ..lighter }, 0), 1.0));
+        let nearly_idle = Conditions { cpu_share: 0.9, has_enough_links: true, ..FULL };
+        assert!(is_about(gain(kind, nearly_idle, 0), 135.0 / CEILING_PART));
     }
 }
 

@@ -14,7 +14,7 @@ use crate::repair::Repair;
 use crate::seam::Command;
 use crate::signal::Signal;
 use crate::wire::lookup::Lookup;
-use crate::wire::{Control, Message};
+use crate::wire::{self, Control, Message};
 use crate::{BlockId, Checked, FollowerId, Header, IndexSet, Offence, PeerId, Time};
 
 /// So many starting nodes dial a hub in a second. Each keeps its link for about two.
@@ -28,8 +28,8 @@ impl Live {
         self.cx.now = now;
         match command {
             Command::Send(peer, message) => {
-                if let Control::Lookup { message: Lookup::Find { .. } } = *message {
-                    self.cx.repair.spend(now, Repair::Search, 1);
+                if let Some(kind) = repair_kind(&message) {
+                    self.cx.repair.spend(now, kind, 1);
                 }
                 self.send_to_any(peer, Message::Control(message))
             }
@@ -138,6 +138,17 @@ impl Live {
             }
         }
         self.peers.links.set_searching(!self.waiting_dials.is_empty());
+    }
+}
+
+/// The part of the budget for repair that pays for one of custody's messages, if any does.
+fn repair_kind(message: &Control) -> Option<Repair> {
+    match message {
+        Control::Lookup { message: Lookup::Find { .. } } => Some(Repair::Search),
+        Control::Repair { message: wire::repair::Repair::Compare { pages: 1, .. } } => {
+            Some(Repair::Comparison)
+        }
+        _ => None,
     }
 }
 

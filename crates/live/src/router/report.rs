@@ -82,21 +82,28 @@ impl Live {
         // One dial may always wait for room, or the overlay could take all that a cap allows.
         let least = usize::from(self.waiting_dials.is_empty() || links.scout_room() > 0);
         let dials = ((bytes / HANDSHAKE_BYTES) as usize).min(links.scout_room()).max(least);
-        let room = |kind| self.cx.repair.room(self.cx.now, kind);
         seam::Links {
             all,
             of_trees,
             are_stand_ins: false,
             dial_budget: if self.is_follower() { 0 } else { dials },
-            search_budget: room(Repair::Search)
-                .zip(room(Repair::Scout))
-                .map(|(finds, dials)| seam::SearchBudget { finds, dials }),
+            search_budget: self.search_budget(),
             is_capped: self.egress.is_capped(),
             spare_rate: self.egress.spare_rate(self.cx.now),
             arriving: self.transfers.arriving().chain(self.follower.arriving()).collect(),
             heard,
             features,
         }
+    }
+
+    fn search_budget(&self) -> Option<seam::SearchBudget> {
+        let room = |kind| self.cx.repair.room(self.cx.now, kind);
+        Some(seam::SearchBudget {
+            finds: room(Repair::Search)?,
+            dials: room(Repair::Scout)?,
+            lists: room(Repair::Comparison)?,
+            patience: self.cx.repair.patience(),
+        })
     }
 
     /// The estimate of its downlink, in bytes a second.

@@ -98,6 +98,10 @@ pub struct SearchBudget {
     pub finds: usize,
     /// How many strangers they may dial.
     pub dials: usize,
+    /// How many peers' lists a check may begin to read.
+    pub lists: usize,
+    /// How much longer than usual an answer takes.
+    pub patience: Duration,
 }
 
 /// One link.

@@ -199,3 +199,21 @@ fn a_spent_budget_allows_a_dial_only_to_a_lane_that_has_no_contact() {
     assert_eq!(widen(&mut rig, 3).len(), 1);
     assert_eq!(widen(&mut rig, 3), []);
 }
+
+#[test]
+fn a_spent_budget_lets_a_proposer_draw_its_sample_but_not_replace_members_that_fall_silent() {
+    let mut rig = Rig::large(validators(0..36));
+    let draw = |rig: &mut Rig| {
+        rig.world.fill_cores(Duration::ZERO);
+        rig.world.exhaust(Repair::Dial);
+        let lane = rig.lane;
+        rig.change(|overlay, cx, view| overlay.contacts.draw(cx, lane, 3, &mut 9, view));
+        let drawn = dialled(&rig.world.effects());
+        rig.world.link(drawn.clone());
+        drawn
+    };
+    let sample = Vec::from_iter((0..5).flat_map(|_| draw(&mut rig)));
+    assert_eq!(sample.len(), 3);
+    rig.world.silence(sample[0]);
+    assert_eq!(draw(&mut rig), []);
+}

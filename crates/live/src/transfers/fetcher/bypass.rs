@@ -26,6 +26,7 @@ use crate::capacity::Capacity;
 use crate::cx::Cx;
 use crate::egress::can_refer;
 use crate::label::Label;
+use crate::repair::Repair;
 use crate::signal::Signal;
 use crate::timing::OVERDUE;
 use crate::transfers::env::Env;
@@ -404,6 +405,7 @@ fn reach_proposer(cx: &mut Cx, label: &Label, env: &Env) -> Option<PeerId> {
         && let Some(epoch) = peers.members.epoch_of(label.slot())
         && let Some(proposer) = label.proposer().and_then(|key| epoch.find(&key))
         && peers.can_dial(now, epoch, proposer)
+        && peers.links.pass_gate(cx, proposer, Repair::Scout)
     {
         cx.raise(Signal::Scout(proposer, MAX_WAIT));
     }
