@@ -3,7 +3,7 @@
 //! Each line is the median of several runs. Processor time and page faults are the whole process's,
 //! and include freeing the result. Set `RAYON_NUM_THREADS` to time one size of pool, not 1 and 4.
 
-use std::{hint::black_box, time::Instant};
+use std::{cell::RefCell, hint::black_box, time::Instant};
 
 use bytes::Bytes;
 use nix::sys::{
@@ -12,7 +12,7 @@ use nix::sys::{
 };
 use rand::{Rng, RngCore, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
-use swell_codec::{Encoded, Pieces, Verdict, encode, rebuild};
+use swell_codec::{Chunk, Encoded, Pieces, Rebuilder, Verdict, encode, rebuild};
 
 fn main() {
     let mut megabytes: Vec<f64> = std::env::args().filter_map(|arg| arg.parse().ok()).collect();
@@ -60,6 +60,14 @@ fn bench(len: usize) {
     let overtaking = layout.groups() / 8;
     groups.sort_by_cached_key(|&group| group + rng.random_range(0..overtaking));
     let live = Vec::from_iter(groups.iter().flat_map(|&group| layout.chunks_of(group)));
+    // From a proposer that is faster than the receiver, each lane has its own pace, and single chunks are late.
+    let paces: [f64; 16] = std::array::from_fn(|_| rng.random_range(0.8..1.25));
+    let mut uneven = Vec::from_iter(0..layout.n());
+    uneven.sort_by_cached_key(|&index| {
+        let delay = if rng.random_bool(0.3) { -rng.random::<f64>().ln() / 6.0 } else { 0.0 };
+        (f64::from(index) * paces[layout.group_of(index) as usize % 16]
+            + delay * f64::from(layout.k())) as u32
+    });
     let mut scattered = Vec::from_iter(0..layout.n());
     scattered.shuffle(&mut rng);
 
@@ -69,6 +77,7 @@ fn bench(len: usize) {
     for (name, indexes) in [
         ("rebuild: all originals", originals),
         ("rebuild: nearly in order", live),
+        ("rebuild: uneven lanes", uneven),
         ("rebuild: 95% of originals", most),
         ("rebuild: random groups", half),
         ("rebuild: random chunks", scattered),
@@ -77,7 +86,43 @@ fn bench(len: usize) {
         let run =
             |pieces| assert!(matches!(rebuild(&commitment, pieces), Ok(Verdict::Available(_))));
         measure(len, name, || pieces.clone(), run);
+        if name.ends_with("in order") || name.ends_with("lanes") {
+            for late in [128, 512].into_iter().filter(|late| 10 * late <= pieces.chunks.len()) {
+                bench_early(&encoded, &pieces.chunks, late);
+            }
+        }
     }
+}
+
+/// A rebuild that begins when the last so many `chunks` are still to come.
+fn bench_early(encoded: &Encoded, chunks: &[Chunk], late: usize) {
+    let (len, early) = (encoded.block().len(), &chunks[..chunks.len() - late]);
+    let begin = |early| {
+        let mut rebuilder = Rebuilder::new(encoded.commitment());
+        rebuilder.begin_decoding(early);
+        rebuilder
+    };
+    measure(
+        len,
+        &format!("  before the last {late}"),
+        || early.to_vec(),
+        |early| drop(begin(early)),
+    );
+    // As in a node, the chunks are in order of index, and are freed later.
+    let mut sorted = chunks.to_vec();
+    sorted.sort_by_key(Chunk::index);
+    let sorted = RefCell::new(sorted);
+    measure(
+        len,
+        "  after them",
+        || begin(early.to_vec()),
+        |rebuilder| {
+            assert!(matches!(
+                rebuilder.finish(&mut sorted.borrow_mut()),
+                Ok(Verdict::Available(_))
+            ));
+        },
+    );
 }
 
 /// Each chunk in an allocation of its own, as if from a packet.

@@ -134,6 +134,11 @@ impl Buffer {
         Self { memory: Memory::Mapped(spare), used: start..start + len }
     }
 
+    /// At least `len` bytes to work in. Unless they are few, they are kept for the next such use.
+    pub(crate) fn work_area(len: usize) -> Self {
+        Self::for_overwriting(if len > MIN_KEPT_BYTES / 4 { len.max(MIN_KEPT_BYTES) } else { len })
+    }
+
     /// Shares the buffer without copying it.
     pub fn freeze(self) -> Bytes {
         Bytes::from_owner(self)

@@ -1,6 +1,6 @@
 //! The part of an encoding that can be done while a block's originals still arrive.
 //!
-//! Every parity chunk depends on the whole block. But the first of the [three passes](crate::code::bands), and the
+//! Every parity chunk depends on the whole block. But the first of the [three passes](crate::code::encoding), and the
 //! hashes of the originals, need only one band at a time. They are nearly half of the work.
 
 use std::ops::Range;
@@ -10,9 +10,9 @@ use bytes::Bytes;
 use rayon::ThreadPool;
 
 use crate::{
-    Chunk, Encoded, Layout,
+    Encoded, Layout,
     buffer::Buffer,
-    code::bands::{self, BAND_CHUNKS, Codeword},
+    code::shape::BAND_CHUNKS,
     encoded::{Chunks, hash_run},
     hash::Hash,
     loan::{Lender, Part},
@@ -27,7 +27,7 @@ fn task_chunks(left: usize) -> usize {
 /// A block's first pass, as tasks on a pool that take its originals in order.
 pub(crate) struct FirstPass {
     pub(crate) layout: Layout,
-    pub(crate) pool: Arc<ThreadPool>,
+    pool: Arc<ThreadPool>,
     originals: Lender,
     parity: Lender,
     /// The memory for the originals of the next task.
@@ -74,30 +74,26 @@ impl FirstPass {
         self.begun..k.min(self.begun + task_chunks(k - self.begun))
     }
 
-    /// Starts the next task. Its originals are these `checked` chunks, or with none are in [`filling`](Self::filling).
-    pub(crate) fn start_task(&mut self, checked: Vec<Chunk>) {
+    /// Starts the next task. Its originals are in [`filling`](Self::filling).
+    pub(crate) fn start_task(&mut self) {
         let (k, chunk_bytes) = (self.layout.k() as usize, self.layout.chunk_bytes());
         let (indexes, outcome) = (self.next_task(), self.outcome.clone());
         let next = self.originals.lend(task_chunks(k - indexes.end) * chunk_bytes);
-        let mut originals = std::mem::replace(&mut self.filling, next);
+        let (originals, shape) = (std::mem::replace(&mut self.filling, next), self.layout.shape());
         let mut parity = self.parity.lend(originals.len());
         self.begun = indexes.end;
         self.pool.spawn_fifo(move || {
             let mut leaves = vec![Hash::default(); indexes.len()];
-            let bands = (originals[..indexes.len() * chunk_bytes]
-                .chunks_mut(BAND_CHUNKS * chunk_bytes))
-            .zip(parity.chunks_mut(BAND_CHUNKS * chunk_bytes))
-            .zip(indexes.clone().step_by(BAND_CHUNKS).zip(leaves.chunks_mut(BAND_CHUNKS)));
-            let mut uncopied = checked.iter();
-            for ((band, parity), (first, leaves)) in bands {
-                for (place, chunk) in band.chunks_mut(chunk_bytes).zip(&mut uncopied) {
-                    place.copy_from_slice(chunk.bytes());
-                }
-                let known = Vec::from_iter(band.chunks(chunk_bytes).map(Some));
-                bands::begin_encoding(k, first, &known, parity, leaves, |first, run, leaves| {
-                    hash_run(first, run, leaves, &checked)
-                });
-            }
+            let chunks = Vec::from_iter(originals.chunks(chunk_bytes).take(indexes.len()));
+            shape.begin_encoding(
+                indexes.start,
+                &chunks,
+                &mut parity,
+                &mut leaves,
+                |first, run, leaves| {
+                    hash_run(first, run, leaves, &[]);
+                },
+            );
             drop((originals, parity));
             outcome.lock().unwrap_or_else(PoisonError::into_inner).leaves[indexes]
                 .copy_from_slice(&leaves);
@@ -127,19 +123,10 @@ impl Written {
 
     /// Gives what [`encode`](crate::encode) would, on the current rayon pool.
     pub fn encode(self) -> Encoded {
-        let (layout, block) = (self.layout, self.block());
-        let (chunks, leaves) = self.complete();
-        Encoded::commit(layout, block, chunks, leaves)
-    }
-
-    /// Does the other two passes, and gives the codeword with its leaves.
-    pub(crate) fn complete(self) -> (Chunks, Vec<Hash>) {
+        let block = self.block();
         let Self { layout, originals, mut parity, mut leaves } = self;
-        let mut known = Vec::from_iter(originals.chunks(layout.chunk_bytes()).map(Some));
-        known.resize(layout.n() as usize, None);
-        Codeword { known: &known, originals: None, parity: &mut parity }
-            .end_encoding(&mut leaves, |first, run, leaves| hash_run(first, run, leaves, &[]));
+        layout.shape().end_encoding(&mut parity, &mut leaves[layout.k() as usize..]);
         let tail = parity.freeze().slice(..originals.len());
-        (Chunks { head: originals, tail }, leaves)
+        Encoded::commit(layout, block, Chunks { head: originals, tail }, leaves)
     }
 }

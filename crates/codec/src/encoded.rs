@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use crate::{
     Chunk, Commitment, Layout, MIN_TASK_BYTES, Proof, TooLarge,
     buffer::Buffer,
-    code::bands::{Codeword, room},
+    code::shape::{Shape, room},
     hash::{self, Hash},
     tree::Tree,
 };
@@ -59,16 +59,13 @@ pub(crate) fn add_parity<'a>(
     parity: &mut [u8],
     checked: &[Chunk],
 ) -> Vec<Hash> {
-    let mut known = Vec::from_iter(originals.map(Some));
-    known.resize(2 * known.len(), None);
-    complete(Codeword { known: &known, originals: None, parity }, checked)
-}
-
-/// Completes a codeword, and gives the leaves of all chunks. Those in `checked` (in order of index)
-/// are not hashed again.
-pub(crate) fn complete(codeword: Codeword, checked: &[Chunk]) -> Vec<Hash> {
-    let mut leaves = vec![Hash::default(); codeword.known.len()];
-    codeword.complete(&mut leaves, |first, run, leaves| hash_run(first, run, leaves, checked));
+    let originals = Vec::from_iter(originals);
+    let (k, shape) = (originals.len(), Shape::new(originals.len(), originals[0].len()));
+    let mut leaves = vec![Hash::default(); 2 * k];
+    shape.begin_encoding(0, &originals, parity, &mut leaves[..k], |first, run, leaves| {
+        hash_run(first, run, leaves, checked);
+    });
+    shape.end_encoding(parity, &mut leaves[k..]);
     leaves
 }
 
@@ -76,17 +73,14 @@ pub(crate) fn complete(codeword: Codeword, checked: &[Chunk]) -> Vec<Hash> {
 pub(crate) fn hash_run(first: usize, run: &[&[u8]], leaves: &mut [Hash], checked: &[Chunk]) {
     let earlier = checked.partition_point(|chunk| (chunk.index() as usize) < first);
     let mut checked = checked[earlier..].iter().peekable();
-    let (mut unhashed, mut places) = (Vec::with_capacity(run.len()), Vec::with_capacity(run.len()));
+    let mut unhashed = Vec::with_capacity(run.len());
     for ((index, &bytes), leaf) in (first as u32..).zip(run).zip(leaves) {
         match checked.next_if(|chunk| chunk.index() == index) {
             Some(chunk) => *leaf = *chunk.leaf(),
-            None => {
-                unhashed.push(bytes);
-                places.push(leaf);
-            }
+            None => unhashed.push((bytes, leaf)),
         }
     }
-    places.into_iter().zip(hash::leaves(&unhashed)).for_each(|(place, leaf)| *place = leaf);
+    hash::fill_leaves(unhashed);
 }
 
 impl Encoded {

@@ -46,7 +46,7 @@ impl Encoder {
             self.pass.filling[start..][..part.len()].copy_from_slice(part);
             self.written_bytes += part.len();
             if self.written_bytes == task.end * chunk_bytes {
-                self.pass.start_task(Vec::new());
+                self.pass.start_task();
             }
         }
     }

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use crate::hash::HASH_BYTES;
+use crate::{code::shape::Shape, hash::HASH_BYTES};
 
 /// The longest block. A node holds twice this for each block that it serves.
 pub const MAX_BLOCK_BYTES: u64 = 256 << 20;
@@ -21,6 +21,8 @@ const MIN_K: usize = 32;
 
 /// The field has 65,536 elements, and each of the 2k chunks needs its own.
 const MAX_K: usize = 32_768;
+
+pub(crate) const MAX_CHUNK_BYTES: usize = MAX_BLOCK_BYTES as usize / MAX_K;
 
 /// Groups are dealt among up to 32 lanes, which should get at least two each.
 const MIN_GROUPS: u32 = 2 * MIN_K as u32;
@@ -110,6 +112,11 @@ impl Layout {
     pub fn chunks_of(&self, group: u32) -> Range<u32> {
         let start = group.saturating_mul(self.group_size).min(self.n());
         start..(start + self.group_size).min(self.n())
+    }
+
+    /// How the block is cut for coding.
+    pub(crate) fn shape(&self) -> Shape {
+        Shape::new(self.k as usize, self.chunk_bytes())
     }
 
     /// The number of hashes on the way from any group to the top of the tree.

@@ -65,8 +65,8 @@ pub use evidence::{BadEvidence, Evidence};
 pub use hashed::Hashed;
 pub use layout::{Layout, MAX_BLOCK_BYTES, PACKET_CHUNK_BYTES, TooLarge};
 pub use rebuild::{
-    Rebuilder, TooFew, Verdict, is_serial, needs_preparing, prepare, prepare_for_draft, rebuild,
-    rebuild_from,
+    ENCODING_RUN, Rebuilder, TooFew, Verdict, is_serial, needs_preparing, prepare,
+    prepare_for_draft, rebuild, rebuild_from,
 };
 pub use root::{BadRoot, Root};
 

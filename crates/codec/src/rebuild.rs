@@ -5,20 +5,22 @@
 //! that codeword, and its tree matches. If it does not, no codeword's tree can match, whichever
 //! chunks were chosen. So every node reaches the same verdict alone.
 
-use std::ops::Range;
 use std::sync::Arc;
-
-use rayon::ThreadPool;
 
 use crate::{
     Chunk, Commitment, Encoded, Evidence, Layout, Pieces,
     buffer::{Buffer, MIN_KEPT_BYTES},
-    code::bands::{Codeword, MAX_SERIAL_BYTES},
+    code::{
+        bands::Decoder,
+        shape::{BAND_CHUNKS, MAX_SERIAL_BYTES, Shape},
+    },
     commitment::distinct,
-    early::FirstPass,
-    encoded::{self, Chunks},
+    encoded::Chunks,
     hash::Hash,
 };
+
+/// A [`Rebuilder`] takes originals in multiples of this.
+pub const ENCODING_RUN: usize = BAND_CHUNKS;
 
 /// What any `k` chunks of a root show. Every choice of `k` chunks shows the same.
 #[derive(Clone, Debug)]
@@ -78,70 +80,144 @@ pub fn rebuild(commitment: &Commitment, mut pieces: Pieces) -> Result<Verdict, T
 /// [`rebuild()`], which leaves the chunks that it used in `checked`. Freeing those takes a tenth as long
 /// as the rebuild, and the caller can do that once the verdict is on its way.
 pub fn rebuild_from(commitment: &Commitment, checked: &mut Vec<Chunk>) -> Result<Verdict, TooFew> {
-    let layout = commitment.layout();
-    *checked = choose(commitment, std::mem::take(checked))?;
-    Ok(judge(commitment, decode(layout, checked), checked))
+    Rebuilder::new(*commitment).finish(checked)
 }
 
-/// The verdict that the codeword through `k` checked chunks gives.
-fn judge(
-    commitment: &Commitment,
-    (chunks, leaves): (Chunks, Vec<Hash>),
-    checked: &mut Vec<Chunk>,
-) -> Verdict {
-    match Encoded::verify(commitment, chunks, leaves) {
-        Some(encoded) => Verdict::Available(Arc::new(encoded)),
-        None => Verdict::Invalid(Arc::new(Evidence::new(*commitment, checked.drain(..).collect()))),
-    }
-}
-
-/// A rebuild from a block's originals, which begins on a pool while they still arrive. It is of no use if any is lacking.
+/// A rebuild that begins while its chunks still arrive. Each call works on the current rayon pool.
+///
+/// Whatever it is given beforehand, and in whatever order, its verdict is that of [`rebuild()`].
 pub struct Rebuilder {
     commitment: Commitment,
-    pass: FirstPass,
+    shape: Shape,
+    halves: [Buffer; 2],
+    leaves: Vec<Hash>,
+    progress: Progress,
+}
+
+enum Progress {
+    /// So many of the first originals are in their places, and through the first pass of an encoding.
+    Encoding(usize),
+    /// The decoder had these chunks of parity, and needs them again.
+    Decoding(Decoder, Vec<Chunk>),
 }
 
 impl Rebuilder {
     /// It takes twice the block's memory at once.
-    pub fn new(commitment: Commitment, pool: Arc<ThreadPool>) -> Self {
-        Self { commitment, pass: FirstPass::new(commitment.layout(), pool) }
+    pub fn new(commitment: Commitment) -> Self {
+        let layout = commitment.layout();
+        let leaves = vec![Hash::default(); layout.n() as usize];
+        Self {
+            commitment,
+            shape: layout.shape(),
+            halves: [layout; 2].map(Chunks::half),
+            leaves,
+            progress: Progress::Encoding(0),
+        }
     }
 
-    /// Goes on for as long as `held` can give all the chunks of the next range, in order. It never waits.
-    pub fn advance(&mut self, mut held: impl FnMut(Range<u32>) -> Option<Vec<Chunk>>) {
-        while let Range { start, end } = self.pass.next_task()
-            && start < end
-            && let Some(chunks) = held(start as u32..end as u32)
-            && self.are_chunks(&chunks, start as u32..end as u32)
+    /// A decoding can [begin](Self::begin_decoding) when no more than so many of the `k` chunks are still to come.
+    pub fn max_late(layout: &Layout) -> usize {
+        Decoder::max_late(&layout.shape())
+    }
+
+    /// Does the larger part of a decoding, unless these are too few chunks or it has been done. The fewer are still to come,
+    /// the less [`finish`](Self::finish) has to do. Duplicates, and chunks of another root, are ignored.
+    pub fn begin_decoding(&mut self, chunks: Vec<Chunk>) {
+        let (k, mut chunks) = (self.commitment.layout().k(), distinct(&self.commitment, chunks));
+        chunks.truncate(k as usize);
+        if matches!(self.progress, Progress::Encoding(_))
+            && k as usize - chunks.len() <= Decoder::max_late(&self.shape)
         {
-            self.pass.start_task(chunks);
+            let decoder = self.decoder(&chunks);
+            chunks.retain(|chunk| chunk.index() >= k);
+            self.progress = Progress::Decoding(decoder, chunks);
         }
     }
 
-    fn are_chunks(&self, chunks: &[Chunk], indexes: Range<u32>) -> bool {
-        chunks.iter().map(Chunk::index).eq(indexes)
-            && chunks.iter().all(|chunk| chunk.proof().root() == self.commitment.root())
+    fn decoder(&mut self, chunks: &[Chunk]) -> Decoder {
+        let mut known = vec![None; self.leaves.len()];
+        for chunk in chunks {
+            known[chunk.index() as usize] = Some(&chunk.bytes()[..]);
+            self.leaves[chunk.index() as usize] = *chunk.leaf();
+        }
+        Decoder::begin(self.shape, &known, self.halves.each_mut().map(|half| &mut **half))
     }
 
-    /// Has the pool give `then` what [`rebuild_from`] would, if `checked` are all the originals in order. Otherwise it
-    /// gives them back. It never waits.
-    pub fn finish(
-        mut self,
-        mut checked: Vec<Chunk>,
-        then: impl FnOnce(Verdict, Vec<Chunk>) + Send + 'static,
-    ) -> Result<(), Vec<Chunk>> {
-        if !self.are_chunks(&checked, 0..self.commitment.layout().k()) {
-            return Err(checked);
+    /// Begins to encode the next originals. That is of use only if [`finish`](Self::finish) is given all the originals.
+    /// It ignores them unless they follow the last in order, and end with a whole [run](ENCODING_RUN) or with the block.
+    pub fn add_originals(&mut self, chunks: &[Chunk]) {
+        let (layout, root) = (self.commitment.layout(), self.commitment.root());
+        let Progress::Encoding(first) = self.progress else { return };
+        let (end, chunk_bytes) = (first + chunks.len(), layout.chunk_bytes());
+        let fits = |(index, chunk): (usize, &Chunk)| {
+            chunk.index() as usize == index && chunk.proof().root() == root
+        };
+        let k = layout.k() as usize;
+        if !((end == k || (end < k && end.is_multiple_of(ENCODING_RUN)))
+            && (first..).zip(chunks).all(fits))
+        {
+            return;
         }
-        self.advance(|range| Some(checked[range.start as usize..range.end as usize].to_vec()));
-        let (commitment, pool) = (self.commitment, self.pass.pool.clone());
-        self.pass.end(move |written| {
-            pool.spawn_fifo(move || {
-                then(judge(&commitment, written.complete(), &mut checked), checked);
-            });
+        let [originals, parity] =
+            self.halves.each_mut().map(|half| &mut half[first * chunk_bytes..]);
+        let sources = Vec::from_iter(chunks.iter().map(|chunk| &chunk.bytes()[..]));
+        let mut places = Vec::from_iter(originals.chunks_mut(chunk_bytes).take(chunks.len()));
+        self.shape.begin_encoding(first, &sources, parity, &mut places, |_, chunks, places| {
+            for (nth, chunk) in chunks.iter().enumerate() {
+                places.get(nth + crate::PREFETCH_DISTANCE).inspect(|later| crate::prefetch(later));
+                places[nth].copy_from_slice(chunk);
+            }
         });
-        Ok(())
+        self.leaves[first..].iter_mut().zip(chunks).for_each(|(leaf, chunk)| *leaf = *chunk.leaf());
+        self.progress = Progress::Encoding(end);
     }
+
+    /// Does as [`rebuild_from`].
+    pub fn finish(mut self, checked: &mut Vec<Chunk>) -> Result<Verdict, TooFew> {
+        let (commitment, layout) = (self.commitment, self.commitment.layout());
+        *checked = choose(&commitment, std::mem::take(checked))?;
+        let k = layout.k() as usize;
+        match self.progress {
+            Progress::Encoding(done) if checked[k - 1].index() < layout.k() => {
+                self.add_originals(&checked[done..]);
+                self.shape.end_encoding(&mut self.halves[1], &mut self.leaves[k..]);
+            }
+            Progress::Encoding(_) => {
+                let decoder = self.decoder(checked);
+                let parity = &checked[checked.partition_point(|it| it.index() < layout.k())..];
+                end_decoding(&decoder, parity, &[], &mut self.halves, &mut self.leaves);
+            }
+            Progress::Decoding(decoder, parity) => {
+                end_decoding(&decoder, &parity, checked, &mut self.halves, &mut self.leaves);
+            }
+        }
+        let chunks = Chunks::of_halves(layout, self.halves);
+        Ok(match Encoded::verify(&commitment, chunks, self.leaves) {
+            Some(encoded) => Verdict::Available(Arc::new(encoded)),
+            None => {
+                Verdict::Invalid(Arc::new(Evidence::new(commitment, checked.drain(..).collect())))
+            }
+        })
+    }
+}
+
+/// Ends a decoding that began with this `parity` and some originals. It takes as many of `others` as it lacks.
+fn end_decoding(
+    decoder: &Decoder,
+    parity: &[Chunk],
+    others: &[Chunk],
+    halves: &mut [Buffer; 2],
+    leaves: &mut [Hash],
+) {
+    let mut known =
+        Vec::from_iter((0..leaves.len()).map(|index| decoder.is_early(index).then_some(&[][..])));
+    let lacked = leaves.len() / 2 - known.iter().flatten().count();
+    let late = others.iter().filter(|chunk| !decoder.is_early(chunk.index() as usize)).take(lacked);
+    for chunk in late.chain(parity) {
+        known[chunk.index() as usize] = Some(chunk.bytes());
+        leaves[chunk.index() as usize] = *chunk.leaf();
+    }
+    decoder.end(&known, halves.each_mut().map(|half| &mut **half), leaves);
 }
 
 /// Exactly `k` distinct chunks of this root, in order. Originals are preferred: with all of them,
@@ -154,18 +230,4 @@ fn choose(commitment: &Commitment, chunks: Vec<Chunk>) -> Result<Vec<Chunk>, Too
     }
     chunks.truncate(need as usize);
     Ok(chunks)
-}
-
-/// The codeword through the chosen chunks, and its leaves.
-///
-/// The chosen chunks are copied too, so that the result does not pin the packets they came in.
-fn decode(layout: Layout, checked: &[Chunk]) -> (Chunks, Vec<Hash>) {
-    let mut known = vec![None; layout.n() as usize];
-    for chunk in checked {
-        known[chunk.index() as usize] = Some(&chunk.bytes()[..]);
-    }
-    let [mut originals, mut parity] = [layout; 2].map(Chunks::half);
-    let codeword = Codeword { known: &known, originals: Some(&mut originals), parity: &mut parity };
-    let leaves = encoded::complete(codeword, checked);
-    (Chunks::of_halves(layout, [originals, parity]), leaves)
 }

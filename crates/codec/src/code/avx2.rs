@@ -5,6 +5,11 @@
 //! table of 8 MB, and our rows are so narrow that it mostly waits for them. The lookups are linear in
 //! the constant, so here two tables of 32 KB give them all.
 //!
+//! The upper levels of a transform have constants in the subfield of 256 elements. So symbols are kept in a *tower*
+//! form, as `a + b * t` with `a` and `b` in the subfield, where such a constant multiplies each byte by itself. That takes
+//! a third fewer shuffles, and so few registers that eight rows fit in them. In the Cantor basis, `t` is 256 and `b` is
+//! the high byte already. `a` is the low byte plus a linear function of the high one, so [converting](convert) twice undoes it.
+//!
 //! The only unsafe acts here are calls to functions compiled for those instructions, and holding an
 //! [`Avx2`] proves that the processor has them. All memory is reached through checked slices.
 
@@ -21,7 +26,8 @@ use bytemuck::cast;
 
 use super::{
     field::{self, Element},
-    kernel::{self, Column, Kernel, Known, Missing, Term},
+    kernel::{self, Column, Kernel, Known, Missing, Rows, Term, Way},
+    registers::{butterflies, in_registers},
 };
 
 /// So many columns of each part go through every level of a transform while in the nearest cache.
@@ -37,13 +43,19 @@ type Lookups = [[__m128i; 4]; 2];
 static LOOKUPS: LazyLock<[[Lookups; 256]; 2]> =
     LazyLock::new(|| [0, 8].map(|shift| std::array::from_fn(|i| lookups((i as Element) << shift))));
 
+/// For each nibble of a symbol's high byte, what converting adds to its low byte.
+static CONVERSION: LazyLock<[__m128i; 2]> =
+    LazyLock::new(|| [8, 12].map(|place| table(|nibble| convert(nibble << place))));
+
 pub(super) struct Avx2 {
     lookups: &'static [[Lookups; 256]; 2],
+    conversion: &'static [__m128i; 2],
 }
 
 impl Avx2 {
     pub(super) fn detect() -> Option<Self> {
-        is_x86_feature_detected!("avx2").then(|| Self { lookups: &LOOKUPS })
+        is_x86_feature_detected!("avx2")
+            .then(|| Self { lookups: &LOOKUPS, conversion: &CONVERSION })
     }
 
     #[inline]
@@ -62,6 +74,16 @@ impl Avx2 {
         }
         Multiplier(lookups)
     }
+
+    /// The multiplier of a constant in the subfield.
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    fn byte_map(&self, factor: Element) -> ByteMap {
+        let [first, second, ..] = self.lookups[0][usize::from(factor)][0];
+        ByteMap::new([first, second])
+    }
+
+    in_registers!("avx2", __m256i, byte_map -> ByteMap, ByteMap::of, _mm256_xor_si256);
 
     /// One multiplier fills half of the registers, so the levels take turns, on a tile at a time.
     #[target_feature(enable = "avx2")]
@@ -146,37 +168,60 @@ impl Avx2 {
     }
 
     #[target_feature(enable = "avx2")]
-    fn decode_parts(&self, work: &mut [Column]) {
-        kernel::decode(self, work);
-    }
-
-    #[target_feature(enable = "avx2")]
     fn gather(&self, work: &mut [Column], terms: &[Known], columns: Range<usize>) {
-        kernel::read(work, terms, columns, |to, from, factor| self.scale(to, from, factor));
+        let conversion = ByteMap::new(*self.conversion);
+        kernel::read(work, terms, columns, |to, from, factor| {
+            let (pairs, converted) =
+                (to.iter_mut().zip(from), |it: &Column| conversion.convert(cast(*it)));
+            if factor == 1 {
+                return pairs.for_each(|(to, from)| *to = cast(converted(from)));
+            }
+            let multiplier = self.multiplier(factor);
+            pairs.for_each(|(to, from)| *to = cast(multiplier.times::<false>(converted(from))));
+        });
     }
 
     #[target_feature(enable = "avx2")]
     fn scatter(&self, work: &[Column], terms: &mut [Missing], columns: Range<usize>) {
-        kernel::write(work, terms, columns, |to, from, factor| self.scale(to, from, factor));
-    }
-
-    #[inline]
-    #[target_feature(enable = "avx2")]
-    fn scale(&self, to: &mut [Column], from: &[Column], factor: Element) {
-        let multiplier = self.multiplier(factor);
-        for (to, from) in to.iter_mut().zip(from) {
-            *to = cast(multiplier.times::<false>(cast(*from)));
-        }
+        kernel::write(work, terms, columns, |to, from, factor| {
+            to.copy_from_slice(from);
+            self.scale_out(to, factor);
+        });
     }
 
     #[target_feature(enable = "avx2")]
     fn scale_rows(&self, work: &mut [Column], terms: &[Term<()>], width: usize) {
-        kernel::rescale(work, terms, width, |row, factor| {
-            let multiplier = self.multiplier(factor);
-            for column in row {
-                *column = cast(multiplier.times::<false>(cast(*column)));
-            }
-        });
+        kernel::rescale(work, terms, width, |row, factor| self.scale_out(row, factor));
+    }
+
+    /// Multiplies a row by `factor`, and gives it the form of a chunk.
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    fn scale_out(&self, row: &mut [Column], factor: Element) {
+        let conversion = ByteMap::new(*self.conversion);
+        if factor == 1 {
+            return row.iter_mut().for_each(|it| *it = cast(conversion.convert(cast(*it))));
+        }
+        let multiplier = self.multiplier(factor);
+        for column in row {
+            *column = cast(conversion.convert(multiplier.times::<false>(cast(*column))));
+        }
+    }
+
+    #[target_feature(enable = "avx2")]
+    fn mix_rows(
+        &self,
+        row: &mut [Column],
+        factor: Element,
+        other: &[Column],
+        other_factor: Element,
+    ) {
+        let multiplier = self.multiplier(factor);
+        row.iter_mut().for_each(|it| *it = cast(multiplier.times::<false>(cast(*it))));
+        let multiplier = self.multiplier(other_factor);
+        for (sum, other) in row.iter_mut().zip(other) {
+            *sum = cast(add(cast(*sum), multiplier.times::<false>(cast(*other))));
+        }
     }
 
     #[target_feature(enable = "avx2")]
@@ -217,19 +262,42 @@ impl Kernel for Avx2 {
         unsafe { self.scatter(work, terms, columns) }
     }
 
+    fn transform_between(&self, rows: Rows, way: Way, coset: usize) {
+        let parts = if let Way::Forward(parts) = way { parts } else { 8 };
+        if parts * coset >= 256 {
+            return kernel::transform_between(self, rows, way, coset);
+        }
+        // SAFETY: as in `fft`.
+        unsafe { self.between_any(rows, way, coset) }
+    }
+
+    fn is_direct(&self, coset: usize, factor: Option<Element>) -> bool {
+        8 * coset < 256 && factor.is_none()
+    }
+
     fn rescale(&self, work: &mut [Column], terms: &[Term<()>], width: usize) {
         // SAFETY: as in `fft`.
         unsafe { self.scale_rows(work, terms, width) }
     }
 
-    fn decode(&self, work: &mut [Column]) {
+    fn encode(&self, work: &mut [Column], len: usize) {
         // SAFETY: as in `fft`.
-        unsafe { self.decode_parts(work) }
+        unsafe { self.encode_parts(work, len) }
+    }
+
+    fn decode(&self, halves: [&mut [Column]; 2], len: usize) {
+        // SAFETY: as in `fft`.
+        unsafe { self.decode_parts(halves, len) }
     }
 
     fn add(&self, sums: &mut [Column], columns: &[Column]) {
         // SAFETY: as in `fft`.
         unsafe { Self::add_row(sums, columns) }
+    }
+
+    fn mix(&self, row: &mut [Column], factor: Element, other: &[Column], other_factor: Element) {
+        // SAFETY: as in `fft`.
+        unsafe { self.mix_rows(row, factor, other, other_factor) }
     }
 
     fn add_derivative(&self, sums: &mut [Column], rows: &[Column], width: usize) {
@@ -243,25 +311,48 @@ impl Kernel for Avx2 {
     }
 }
 
+/// A linear function of a byte, as the lookups for its two nibbles, each in both lanes of a register.
+#[derive(Clone, Copy)]
+struct ByteMap([__m256i; 2]);
+
+impl ByteMap {
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    fn new([first, second]: [__m128i; 2]) -> Self {
+        Self([_mm256_broadcastsi128_si256(first), _mm256_broadcastsi128_si256(second)])
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    fn of(self, bytes: __m256i) -> __m256i {
+        let mask = _mm256_set1_epi8(0x0F);
+        _mm256_xor_si256(
+            _mm256_shuffle_epi8(self.0[0], _mm256_and_si256(bytes, mask)),
+            _mm256_shuffle_epi8(self.0[1], _mm256_and_si256(_mm256_srli_epi64::<4>(bytes), mask)),
+        )
+    }
+
+    /// Does [`convert`], if these are the lookups of [`CONVERSION`].
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    fn convert(self, [low, high]: Halves) -> Halves {
+        [_mm256_xor_si256(low, self.of(high)), high]
+    }
+}
+
 /// A constant's lookups, each in both lanes of a register.
 struct Multiplier([[__m256i; 4]; 2]);
 
 impl Multiplier {
-    /// The low bytes span the subfield. So with a constant from there, they add nothing to the high.
     #[inline]
     #[target_feature(enable = "avx2")]
     fn times<const SUBFIELD: bool>(&self, [low, high]: Halves) -> Halves {
-        let mask = _mm256_set1_epi8(0x0F);
-        let nibbles = [low, _mm256_srli_epi64::<4>(low), high, _mm256_srli_epi64::<4>(high)];
-        let mut product = [_mm256_set1_epi8(0); 2];
-        for (place, nibble) in nibbles.into_iter().enumerate() {
-            let nibble = _mm256_and_si256(nibble, mask);
-            let halves = if SUBFIELD && place < 2 { 1 } else { 2 };
-            for (sum, lookups) in product[..halves].iter_mut().zip(&self.0) {
-                *sum = _mm256_xor_si256(*sum, _mm256_shuffle_epi8(lookups[place], nibble));
-            }
+        let [[a, b, c, d], [e, f, g, h]] = self.0;
+        if SUBFIELD {
+            return [ByteMap([a, b]).of(low), ByteMap([a, b]).of(high)];
         }
-        product
+        let of_low = [ByteMap([a, b]).of(low), ByteMap([e, f]).of(low)];
+        add(of_low, [ByteMap([c, d]).of(high), ByteMap([g, h]).of(high)])
     }
 
     #[inline]
@@ -289,11 +380,17 @@ fn add(a: Halves, b: Halves) -> Halves {
     [_mm256_xor_si256(a[0], b[0]), _mm256_xor_si256(a[1], b[1])]
 }
 
+/// From the Cantor basis to the tower form, or back.
+fn convert(symbol: Element) -> Element {
+    symbol ^ (field::multiply(symbol >> 8, 256) & 0xFF)
+}
+
 fn lookups(factor: Element) -> Lookups {
-    [0, 8].map(|half| {
-        [0, 4, 8, 12].map(|place| {
-            let product = |nibble| field::multiply((nibble as Element) << place, factor);
-            cast::<[u8; 16], _>(std::array::from_fn(|nibble| (product(nibble) >> half) as u8))
-        })
-    })
+    let product = |symbol| convert(field::multiply(convert(symbol), factor));
+    [0, 8].map(|half| [0, 4, 8, 12].map(|place| table(|nibble| product(nibble << place) >> half)))
+}
+
+/// The low byte of a function's value for each nibble.
+fn table(value: impl Fn(Element) -> Element) -> __m128i {
+    cast::<[u8; 16], _>(std::array::from_fn(|nibble| value(nibble as Element) as u8))
 }

@@ -1,134 +1,66 @@
-//! Coding a whole block in three passes over its memory, as in Bailey's four-step FFT (1990).
+//! Decoding from any half of the chunks, most of which can be done before the last of them have come.
 //!
-//! A *band* is an aligned run of chunks that fits the second-level cache. The lower levels of a transform
-//! stay within a band, and the upper levels combine the same place in all bands:
+//! It takes three passes like those of an [encoding](super::encoding), all in the memory of the result:
 //!
-//! 1. Each band with known chunks is interpolated.
+//! 1. Each band with known chunks is multiplied by the [`Locator`], and interpolated.
 //! 2. The [upper levels](super::upper) are done across the bands, a few columns at a time.
-//! 3. Each band with missing chunks is evaluated.
-//!
-//! So memory is read in long runs, a multiplier serves a whole chunk, chunks are hashed while they are
-//! in the cache, and each pass has some hundred independent tasks. All is done in the memory of the result.
+//! 3. Each band with missing chunks is evaluated, and divided by the locator's derivative.
 //!
 //! A decoding's derivative is `W + A`: `W` acts within each half of a band, and `A` across the halves and
-//! the bands. No pass can reach both. But with the [shear](Coder::shear) `S`, which stays within a band,
+//! the bands. No pass can reach both. But with the [shear](Decoder::shear) `S`, which stays within a band,
 //! `W + A = S A S`. So the first and the last pass shear, and the second applies only `A`.
+//!
+//! # Beginning early
+//!
+//! The locator depends on which chunks are missing, so no step can be done as single chunks come. But a decoding can begin
+//! when `d` chunks are still to come, and take those for missing. It then finds a *provisional* codeword `h / L'`, where
+//! `h` is what the third pass evaluates and `L'` what it divides by. `1 / L'` is the polynomial that is zero at all known
+//! points, so the true codeword is `(h + g) / L'` for one `g` of degree below `d`. The *late* chunks give the values of that
+//! [correction](super::correction) at `d` points, and its coefficients are added to those of `h` before the third pass.
+//!
+//! The originals have few missing chunks, and most of the late ones. So their third pass is done early too, and the
+//! correction is evaluated by itself there.
 
-use rayon::prelude::*;
+use std::ops::Range;
+use std::sync::{Mutex, PoisonError};
 
 use super::{
-    choice,
-    kernel::{Column, Kernel, MAX_PARTS, Term},
-    method::Method,
-    transform::{Evaluation, Interpolation},
-    upper::{Part, Place, UpperLevels},
+    correction,
+    field::{self, Locator},
+    kernel::{Column, Kernel, MAX_PARTS, Rows, Term, Way},
+    shape::Shape,
+    transform::{Evaluation, Interpolation, Place},
+    upper::UpperLevels,
 };
-use crate::cache::{PREFETCH_DISTANCE, prefetch};
-use crate::layout::COLUMN_BYTES;
+use crate::{
+    buffer::Buffer,
+    cache::{PREFETCH_DISTANCE, prefetch},
+    hash::{self, Hash},
+    layout::COLUMN_BYTES,
+};
 
-/// 180 kB, in blocks of up to 46 MB. Half as many make the second pass slower than they make the others faster.
-pub(crate) const BAND_CHUNKS: usize = 128;
+/// Chunks by index, of which some are known.
+pub(crate) type Known<'a> = [Option<&'a [u8]>];
 
-/// A block up to this long stays on one thread. More saved a millisecond of waiting at most, and cost
-/// a third more processor time.
-pub(crate) const MAX_SERIAL_BYTES: usize = 2 << 20;
+/// The memory of the originals and of the parity, each with [room](super::shape::room) for them.
+pub(crate) type Halves<'a> = [&'a mut [u8]; 2];
 
-/// A codeword of which exactly half is known.
-pub(crate) struct Codeword<'a> {
-    /// The `2k` chunks by index. All have one length, which is a multiple of 64.
-    pub(crate) known: &'a [Option<&'a [u8]>],
-    /// Takes all the originals, and has [`room`] for them. It is needed only if one is missing.
-    pub(crate) originals: Option<&'a mut [u8]>,
-    /// Takes all the parity, and has [`room`] for it.
-    pub(crate) parity: &'a mut [u8],
+/// A decoding that has done its first two passes.
+pub(crate) struct Decoder {
+    shape: Shape,
+    locator: Locator,
+    /// For each chunk, whether the first pass had it.
+    is_early: Vec<bool>,
 }
 
-/// How many chunks the memory for `k` of them must hold.
-pub(crate) fn room(k: usize) -> usize {
-    k.next_multiple_of(band_chunks(k))
-}
-
-fn band_chunks(k: usize) -> usize {
-    BAND_CHUNKS.min(k.next_power_of_two() / MAX_PARTS)
-}
-
-impl Codeword<'_> {
-    /// Writes the chunks, on the current rayon pool. `visit` is shown each chunk once, in runs,
-    /// with the index of the run's first and with the run's part of `notes`.
-    pub(crate) fn complete<T: Send>(
-        self,
-        notes: &mut [T],
-        visit: impl Fn(usize, &[&[u8]], &mut [T]) + Sync,
-    ) {
-        self.complete_with(choice::fastest, notes, visit);
-    }
-
-    pub(super) fn complete_with<T: Send>(
-        self,
-        kernel: fn() -> Box<dyn Kernel>,
-        notes: &mut [T],
-        visit: impl Fn(usize, &[&[u8]], &mut [T]) + Sync,
-    ) {
-        let coder = Coder::new(self.known);
-        let mut slots = coder.assign(self, notes);
-        coder.for_each(kernel, &mut slots, |kernel, slot| {
-            coder.interpolate(kernel, slot);
-            if let Some((band, place)) = &mut slot.guest {
-                band.finish(place.as_deref_mut(), coder.width, &visit);
-            }
-        });
-        coder.end(kernel, &mut slots, visit);
-    }
-
-    /// Does what is left of [`complete`](Self::complete), once all originals have been through [`begin_encoding`].
-    pub(crate) fn end_encoding<T: Send>(
-        self,
-        notes: &mut [T],
-        visit: impl Fn(usize, &[&[u8]], &mut [T]) + Sync,
-    ) {
-        let coder = Coder::new(self.known);
-        coder.end(choice::fastest, &mut coder.assign(self, notes), visit);
-    }
-}
-
-/// Does an encoding's first pass for some of its `k` originals, and visits them. They are whole bands from
-/// the index `first` on, and `parity` is the memory of the parity from as far on.
-pub(crate) fn begin_encoding<T>(
-    k: usize,
-    first: usize,
-    originals: &[Option<&[u8]>],
-    parity: &mut [u8],
-    notes: &mut [T],
-    visit: impl Fn(usize, &[&[u8]], &mut [T]),
-) {
-    let (band_chunks, width, kernel) = (band_chunks(k), width(originals), choice::fastest());
-    let coder = Coder { method: Method::Encode, k, band_chunks, width };
-    let bands = originals.chunks(band_chunks).zip(notes.chunks_mut(band_chunks));
-    let places = parity.as_chunks_mut().0.chunks_exact_mut(band_chunks * width);
-    for (((known, notes), rows), first_index) in
-        bands.zip(places).zip((first..).step_by(band_chunks))
-    {
-        let owner =
-            Band { first_index, first_point: k.next_power_of_two() + first_index, known, notes };
-        let mut slot = Slot { rows, owner, guest: None };
-        coder.interpolate(&*kernel, &mut slot);
-        slot.owner.finish(None, width, &visit);
-    }
-}
-
-/// The columns of a chunk.
-fn width(known: &[Option<&[u8]>]) -> usize {
-    known.iter().flatten().next().map_or(0, |chunk| chunk.len() / COLUMN_BYTES)
-}
-
-struct Band<'a, T> {
+struct Band<'a> {
     first_index: usize,
     first_point: usize,
-    known: &'a [Option<&'a [u8]>],
-    notes: &'a mut [T],
+    known: &'a Known<'a>,
+    rows: &'a mut [Column],
 }
 
-impl<T> Band<'_, T> {
+impl Band<'_> {
     fn has_known(&self) -> bool {
         self.known.iter().any(Option::is_some)
     }
@@ -137,205 +69,323 @@ impl<T> Band<'_, T> {
         self.known.iter().any(Option::is_none)
     }
 
-    /// Copies the known chunks to `place`, which has the others, and visits all.
-    fn finish(
-        &mut self,
-        place: Option<&mut [Column]>,
-        width: usize,
-        visit: impl Fn(usize, &[&[u8]], &mut [T]),
-    ) {
-        let chunks = match place {
-            None => Vec::from_iter(self.known.iter().flatten().copied()),
-            Some(place) => {
-                for (row, chunk) in self.known.iter().enumerate() {
-                    let Some(chunk) = chunk else { continue };
-                    prefetch(
-                        place.chunks_exact(width).nth(row + PREFETCH_DISTANCE).unwrap_or_default(),
-                    );
-                    place[row * width..][..width].as_flattened_mut().copy_from_slice(chunk);
-                }
-                place.chunks_exact(width).take(self.known.len()).map(<[_]>::as_flattened).collect()
-            }
-        };
-        visit(self.first_index, &chunks, self.notes);
+    fn copy_known(&mut self, width: usize) {
+        for (row, chunk) in self.known.iter().enumerate() {
+            let Some(chunk) = chunk else { continue };
+            prefetch(
+                self.rows.chunks_exact(width).nth(row + PREFETCH_DISTANCE).unwrap_or_default(),
+            );
+            self.rows[row * width..][..width].as_flattened_mut().copy_from_slice(chunk);
+        }
     }
 }
 
 /// The memory of one band of the result, which holds coefficients between the passes.
-struct Slot<'a, T> {
-    rows: &'a mut [Column],
-    owner: Band<'a, T>,
-    /// If the owner is all missing: a band that is all known, with its own memory. The guest is interpolated
-    /// here, so that the second pass reads and writes the same memory.
-    guest: Option<(Band<'a, T>, Option<&'a mut [Column]>)>,
+struct Slot<'a> {
+    owner: Band<'a>,
+    /// If the owner is all missing: a band that is all known. The guest is interpolated in the owner's memory,
+    /// so that the second pass reads and writes the same memory.
+    guest: Option<Band<'a>>,
 }
 
-impl<'a, T> Slot<'a, T> {
+impl<'a> Slot<'a> {
     /// The band that is interpolated here.
-    fn source(&self) -> Option<&Band<'a, T>> {
-        let band = self.guest.as_ref().map_or(&self.owner, |(band, _)| band);
-        band.has_known().then_some(band)
+    fn source(&self) -> Option<&Band<'a>> {
+        Some(self.guest.as_ref().unwrap_or(&self.owner)).filter(|band| band.has_known())
     }
 }
 
-struct Coder {
-    method: Method,
-    k: usize,
-    band_chunks: usize,
-    /// The columns of a chunk.
-    width: usize,
-}
-
-impl Coder {
-    fn new(known: &[Option<&[u8]>]) -> Self {
-        let k = known.len() / 2;
-        let m = k.next_power_of_two();
-        let points = (0..k).zip(&known[k..]).chain((m..m + k).zip(&known[..k]));
-        let missing = points.filter(|(_, chunk)| chunk.is_none()).map(|(point, _)| point);
-        Self {
-            method: Method::new(k, missing),
-            k,
-            band_chunks: band_chunks(k),
-            width: width(known),
-        }
+impl Decoder {
+    /// So many chunks may be late at most.
+    pub(crate) fn max_late(shape: &Shape) -> usize {
+        MAX_PARTS * shape.band_chunks
     }
 
-    fn is_serial(&self) -> bool {
-        self.k * self.width * COLUMN_BYTES <= MAX_SERIAL_BYTES || rayon::current_num_threads() == 1
-    }
+    /// Begins with the `known` of the `2k` chunks, which are `k` at most, and lack no more than [`max_late`](Self::max_late) of that.
+    pub(crate) fn begin(shape: Shape, known: &Known, halves: Halves) -> Self {
+        let (k, m) = (shape.k, shape.half());
+        let is_early = Vec::from_iter(known.iter().map(Option::is_some));
+        let points = (0..k).zip(&is_early[k..]).chain((m..m + k).zip(&is_early[..k]));
+        let missing = points.filter(|(_, is_early)| !**is_early).map(|(point, _)| point);
+        let this = Self { shape, locator: Locator::new(2 * m, missing.chain(k..m)), is_early };
 
-    /// Each slot is a task of its own, so that all threads end together, and none sleeps between the passes.
-    fn for_each<T: Send>(
-        &self,
-        kernel: fn() -> Box<dyn Kernel>,
-        slots: &mut [Slot<T>],
-        work: impl Fn(&dyn Kernel, &mut Slot<T>) + Sync,
-    ) {
-        let task = |slots: &mut [Slot<T>]| {
-            let kernel = kernel();
-            slots.iter_mut().for_each(|slot| work(&*kernel, slot));
-        };
-        match self.is_serial() {
-            true => task(slots),
-            false => slots.par_chunks_mut(1).with_max_len(1).for_each(task),
-        }
-    }
-
-    /// The second and the third pass.
-    fn end<T: Send>(
-        &self,
-        kernel: fn() -> Box<dyn Kernel>,
-        slots: &mut [Slot<T>],
-        visit: impl Fn(usize, &[&[u8]], &mut [T]) + Sync,
-    ) {
-        self.combine(kernel, slots);
-        self.for_each(kernel, slots, |kernel, slot| {
-            self.evaluate(kernel, slot);
-            slot.owner.finish(Some(slot.rows), self.width, &visit);
-        });
-    }
-
-    /// Makes each band the owner or the guest of one slot. In an encoding, each band of originals is the guest
-    /// of the band of parity in the same place.
-    fn assign<'a, T>(&self, codeword: Codeword<'a>, notes: &'a mut [T]) -> Vec<Slot<'a, T>> {
-        let Self { k, band_chunks, width, .. } = *self;
         let (mut slots, mut whole) = (Vec::new(), Vec::new());
-        let halves =
-            [(0, k.next_power_of_two(), codeword.originals), (k, 0, Some(codeword.parity))];
-        for ((index, point, memory), notes) in halves.into_iter().zip(notes.chunks_mut(k)) {
-            let memory = memory.unwrap_or_default().as_chunks_mut().0;
-            let mut places = memory.chunks_exact_mut(band_chunks * width);
-            for (start, notes) in (0..).step_by(band_chunks).zip(notes.chunks_mut(band_chunks)) {
-                let (first_index, first_point) = (index + start, point + start);
-                let known = &codeword.known[first_index..][..notes.len()];
-                let (band, place) =
-                    (Band { first_index, first_point, known, notes }, places.next());
-                if band.has_missing() {
-                    let rows = place.expect("a missing chunk has memory");
-                    slots.push(Slot { rows, owner: band, guest: None });
-                } else {
-                    whole.push((band, place));
-                }
+        for band in this.bands(known, halves) {
+            match band.has_missing() {
+                true => slots.push(Slot { owner: band, guest: None }),
+                false => whole.push(band),
             }
         }
         let mut whole = whole.into_iter();
         for slot in slots.iter_mut().filter(|slot| !slot.owner.has_known()) {
             slot.guest = whole.next();
         }
-        slots.extend(whole.map(|(owner, place)| {
-            let rows = place.expect("only a decoding leaves bands over, and it has memory for all");
-            Slot { rows, owner, guest: None }
-        }));
-        slots
+        slots.extend(whole.map(|owner| Slot { owner, guest: None }));
+
+        shape.for_each(slots.iter_mut().collect(), |kernel, slot| this.interpolate(kernel, slot));
+        this.combine(&mut slots);
+        let bands = slots.into_iter().map(|slot| slot.owner);
+        shape.for_each(bands.filter(|band| !this.waits(band)).collect(), |kernel, mut band| {
+            if band.has_missing() {
+                this.shear(kernel, band.rows);
+                this.evaluate(kernel, band.first_point, band.known, band.rows);
+            }
+            band.copy_known(shape.width);
+        });
+        this
+    }
+
+    pub(crate) fn is_early(&self, index: usize) -> bool {
+        self.is_early[index]
+    }
+
+    /// Writes the rest of the codeword, and the `leaves` of the chunks that are not `known`. Those are the early
+    /// chunks, and as many late ones as make `k`. An early original may be given as empty.
+    pub(crate) fn end(&self, known: &Known, halves: Halves, leaves: &mut [Hash]) {
+        let shape = self.shape;
+        assert_eq!(known.iter().flatten().count(), shape.k, "exactly half of the chunks are known");
+        let bands = Vec::from_iter(self.bands(known, halves));
+        let correction = self.correction(&bands);
+        let correction = correction.as_ref().map(|(area, len)| &area.as_chunks().0[..*len]);
+        let len = shape.band_chunks * shape.width;
+        let span = correction.map_or(1, |it| it.len() / len);
+
+        let leaves = leaves.chunks_mut(shape.k).flat_map(|half| half.chunks_mut(shape.band_chunks));
+        let mut cosets = Vec::<Vec<(Band, &mut [Hash])>>::new();
+        for (band, leaves) in bands.into_iter().zip(leaves) {
+            if (band.first_point / shape.band_chunks).is_multiple_of(span) {
+                cosets.push(Vec::new());
+            }
+            cosets.last_mut().expect("a half begins a coset").push((band, leaves));
+        }
+        let (areas, originals) = (Mutex::new(Vec::new()), Mutex::new(Vec::new()));
+        shape.for_each(cosets, |kernel, bands| {
+            let mut area =
+                lock(&areas).pop().unwrap_or_else(|| Buffer::work_area(span * len * COLUMN_BYTES));
+            let terms = &mut area.as_chunks_mut().0[..span * len];
+            if let Some(correction) = correction {
+                self.spread(
+                    kernel,
+                    correction,
+                    Vec::from_iter(bands.iter().map(|it| &it.0)),
+                    terms,
+                );
+            }
+            for ((mut band, leaves), term) in bands.into_iter().zip(terms.chunks_mut(len)) {
+                self.finish(kernel, &mut band, correction.map(|_| term));
+                let (waits, rows) = (self.waits(&band), band.rows.chunks_exact(shape.width));
+                let rows = rows.map(<[_]>::as_flattened).zip(leaves).zip(band.known);
+                let computed = rows.filter_map(|(row, known)| known.is_none().then_some(row));
+                match waits {
+                    true => hash::fill_leaves(computed.collect()),
+                    // A band has too few of these to hash them side by side.
+                    false => lock(&originals).extend(computed),
+                }
+            }
+            lock(&areas).push(area);
+        });
+        let mut originals =
+            originals.into_inner().unwrap_or_else(PoisonError::into_inner).into_iter();
+        let batches =
+            std::iter::repeat_with(|| Vec::from_iter(originals.by_ref().take(shape.band_chunks)));
+        shape.for_each(batches.take_while(|it| !it.is_empty()).collect(), |_, it| {
+            hash::fill_leaves(it)
+        });
+    }
+
+    /// All bands, in order of index.
+    fn bands<'a>(
+        &self,
+        known: &'a Known,
+        halves: Halves<'a>,
+    ) -> impl Iterator<Item = Band<'a>> + use<'a> {
+        let shape = self.shape;
+        let halves = [(0, shape.half()), (shape.k, 0)].into_iter().zip(halves);
+        halves.flat_map(move |((index, point), memory)| {
+            let bands = known[index..][..shape.k].chunks(shape.band_chunks).zip(shape.cut(memory));
+            (0..).step_by(shape.band_chunks).zip(bands).map(move |(start, (known, rows))| Band {
+                first_index: index + start,
+                first_point: point + start,
+                known,
+                rows,
+            })
+        })
+    }
+
+    /// True for a band whose third pass waits for the correction. Until then its memory holds coefficients.
+    fn waits(&self, band: &Band) -> bool {
+        band.first_index >= self.shape.k
+            && self.is_early[band.first_index..][..band.known.len()].contains(&false)
+    }
+
+    /// The rows of a band's late chunks, with those chunks.
+    fn late<'a>(&self, band: &Band<'a>) -> impl Iterator<Item = (usize, &'a [u8])> {
+        let chunks = band.known.iter().zip(&self.is_early[band.first_index..]).enumerate();
+        chunks.filter_map(|(row, (chunk, is_early))| Some((row, chunk.filter(|_| !is_early)?)))
+    }
+
+    fn points(&self, first: usize) -> Range<usize> {
+        first..first + self.shape.band_chunks
     }
 
     /// The first pass.
-    fn interpolate<T>(&self, kernel: &dyn Kernel, slot: &mut Slot<T>) {
+    fn interpolate(&self, kernel: &dyn Kernel, slot: &mut Slot) {
         let Some(&Band { first_point, known, .. }) = slot.source() else { return };
-        let known = Vec::from_iter((first_point..).zip(known).filter_map(|(point, &chunk)| {
+        let known = &Vec::from_iter((first_point..).zip(known).filter_map(|(point, &chunk)| {
             Some(Term {
                 point,
                 columns: chunk?.as_chunks().0,
-                factor: self.method.factor_in(point),
+                factor: Some(self.locator.at(point)),
             })
         }));
-        Interpolation { kernel, known: &known, columns: 0..self.width }
-            .run(slot.rows, first_point..first_point + self.band_chunks);
-        if let Method::Decode(_) = self.method {
-            self.shear(kernel, slot.rows);
-        }
+        Interpolation { kernel, known, columns: 0..self.shape.width }
+            .run(slot.owner.rows, self.points(first_point));
+        self.shear(kernel, slot.owner.rows);
+        slot.guest.iter_mut().for_each(|guest| guest.copy_known(self.shape.width));
     }
 
-    /// The second pass. Each task takes the same columns of every slot.
-    fn combine<T>(&self, kernel: fn() -> Box<dyn Kernel>, slots: &mut [Slot<T>]) {
+    /// The second pass.
+    fn combine(&self, slots: &mut [Slot]) {
         let (mut sources, mut targets) = (Vec::new(), Vec::new());
-        for (place, slot) in slots.iter().enumerate() {
-            let entry =
-                |band: &Band<T>| Place { band: band.first_point / self.band_chunks, part: place };
-            sources.extend(slot.source().map(entry));
-            targets.extend(slot.owner.has_missing().then(|| entry(&slot.owner)));
+        for (part, slot) in slots.iter().enumerate() {
+            let place =
+                |band: &Band| Place { band: band.first_point / self.shape.band_chunks, part };
+            sources.extend(slot.source().map(place));
+            targets.extend(slot.owner.has_missing().then(|| place(&slot.owner)));
         }
-        let bands = self.k.next_power_of_two() / self.band_chunks;
-        let levels = UpperLevels::new(&self.method, bands, sources, targets);
-
-        let rows = self.band_chunks / 2;
-        let count = if self.is_serial() { 1 } else { 3 * rayon::current_num_threads() };
-        let count = count.next_power_of_two().min(rows);
-        let mut tasks = Vec::from_iter((0..count).map(|_| Vec::with_capacity(slots.len())));
-        for slot in slots {
-            let (first, second) = slot.rows.split_at_mut(rows * self.width);
-            let [first, second] =
-                [first, second].map(|it| it.chunks_mut(rows / count * self.width));
-            for (task, part) in tasks.iter_mut().zip(first.zip(second)) {
-                task.push(Part::from(part));
-            }
-        }
-        let begin = || (kernel(), levels.work_area(rows / count * self.width));
-        if let [parts] = &mut tasks[..] {
-            let (kernel, mut area) = begin();
-            return levels.run(&*kernel, &mut area, parts);
-        }
-        tasks.into_par_iter().for_each_init(begin, |(kernel, area), mut parts| {
-            levels.run(&**kernel, area, &mut parts);
-        });
+        let levels = UpperLevels::new(self.shape.section_bands(), sources, targets);
+        let rows = slots.iter_mut().map(|slot| &mut *slot.owner.rows);
+        self.shape.across(
+            rows.flat_map(|rows| rows.chunks_mut(rows.len() / 2)).collect(),
+            |columns| levels.work_area(columns),
+            |kernel, area, parts| levels.run(kernel, area, parts),
+        );
     }
 
     /// Adds the derivative of a band's first half to its second half. Doing that again undoes it.
     fn shear(&self, kernel: &dyn Kernel, rows: &mut [Column]) {
         let (first, second) = rows.split_at_mut(rows.len() / 2);
-        kernel.add_derivative(second, first, self.width);
+        kernel.add_derivative(second, first, self.shape.width);
     }
 
-    /// The third pass.
-    fn evaluate<T>(&self, kernel: &dyn Kernel, slot: &mut Slot<T>) {
-        let Band { first_point, known, .. } = slot.owner;
+    /// Replaces a band's coefficients with its chunks that are not `known`. The other rows are spoilt.
+    fn evaluate(
+        &self,
+        kernel: &dyn Kernel,
+        first_point: usize,
+        known: &Known,
+        rows: &mut [Column],
+    ) {
         let points = (first_point..).zip(known).filter(|(_, chunk)| chunk.is_none());
-        let term = |(point, _)| Term { point, factor: self.method.factor_out(point), columns: () };
-        let missing = &mut Vec::from_iter(points.map(term));
-        if matches!(self.method, Method::Decode(_)) && !missing.is_empty() {
-            self.shear(kernel, slot.rows);
+        let term =
+            |(point, _)| Term { point, factor: Some(self.locator.inverse_at(point)), columns: () };
+        Evaluation {
+            kernel,
+            missing: &mut Vec::from_iter(points.map(term)),
+            columns: 0..self.shape.width,
         }
-        Evaluation { kernel, missing, columns: 0..self.width }
-            .run(slot.rows, first_point..first_point + self.band_chunks);
+        .run(rows, self.points(first_point));
     }
+
+    /// The correction's coefficients, if any chunk is late. They are so many columns of the buffer, which make whole bands.
+    fn correction(&self, bands: &[Band]) -> Option<(Buffer, usize)> {
+        let (shape, width) = (self.shape, self.shape.width);
+        let points =
+            bands.iter().flat_map(|band| self.late(band).map(|it| band.first_point + it.0));
+        let points = Vec::from_iter(points);
+        let weights =
+            (!points.is_empty()).then(|| Locator::new(2 * shape.half(), points.iter().copied()))?;
+        let count = points.len().next_power_of_two();
+        let len = count.max(shape.band_chunks) * width;
+        let mut area = Buffer::work_area(2 * len * COLUMN_BYTES);
+        let (rows, spare) = area.as_chunks_mut().0[..2 * len].split_at_mut(len);
+
+        let mut rest = &mut rows[..];
+        let tasks = bands.iter().filter_map(|band| {
+            let rows = rest.split_off_mut(..self.late(band).count() * width)?;
+            (!rows.is_empty()).then_some((band, rows))
+        });
+        shape.for_each(tasks.collect(), |kernel, (band, rows)| {
+            self.weigh(kernel, &weights, band, rows)
+        });
+        rows[count * width..].fill([0; _]);
+        correction::interpolate(
+            &*(shape.kernel)(),
+            &points,
+            &mut rows[..count * width],
+            spare,
+            width,
+        );
+        Some((area, len))
+    }
+
+    /// Fills `rows` with the correction's values at a band's late chunks, divided by their `weights`.
+    fn weigh(&self, kernel: &dyn Kernel, weights: &Locator, band: &Band, rows: &mut [Column]) {
+        let width = self.shape.width;
+        let mut copy = self.waits(band).then(|| Buffer::work_area(band.rows.len() * COLUMN_BYTES));
+        let provisional = copy.as_mut().map_or(&*band.rows, |copy| {
+            let copy = &mut copy.as_chunks_mut().0[..band.rows.len()];
+            copy.copy_from_slice(band.rows);
+            self.shear(kernel, copy);
+            let mut others = vec![Some(&[][..]); band.known.len()];
+            self.late(band).for_each(|(row, _)| others[row] = None);
+            self.evaluate(kernel, band.first_point, &others, copy);
+            copy
+        });
+        let mut error = vec![[0; _]; width];
+        for ((row, chunk), weighed) in self.late(band).zip(rows.chunks_mut(width)) {
+            let point = band.first_point + row;
+            error.copy_from_slice(&provisional[row * width..][..width]);
+            kernel.add(&mut error, chunk.as_chunks().0);
+            let factor = Some(field::multiply(self.locator.at(point), weights.inverse_at(point)));
+            kernel.read(weighed, &[Term { point, factor, columns: &error }], 0..width);
+        }
+    }
+
+    /// Does the upper levels of the correction's evaluation. It leaves in `terms` the coefficients for those of
+    /// these `bands`, which begin a coset of its size, that have missing chunks.
+    fn spread(
+        &self,
+        kernel: &dyn Kernel,
+        correction: &[Column],
+        bands: Vec<&Band>,
+        terms: &mut [Column],
+    ) {
+        let (len, mut rows) = (bands[0].rows.len(), Rows::default());
+        let parts = correction.len() / len;
+        rows.from.iter_mut().zip(correction.chunks(len)).for_each(|(row, it)| *row = it);
+        for ((row, term), band) in rows.to.iter_mut().zip(terms.chunks_mut(len)).zip(&bands) {
+            if band.has_missing() {
+                *row = term;
+            }
+        }
+        if bands.iter().any(|band| band.has_missing()) {
+            let coset = bands[0].first_point / self.shape.band_chunks / parts;
+            kernel.transform_between(rows, Way::Forward(parts), coset);
+        }
+    }
+
+    /// What is left of a band's third pass. `correction` has its coefficients on this band, if any chunk is missing there.
+    fn finish(&self, kernel: &dyn Kernel, band: &mut Band, correction: Option<&mut [Column]>) {
+        let (width, correction) = (self.shape.width, correction.filter(|_| band.has_missing()));
+        if self.waits(band) {
+            self.shear(kernel, band.rows);
+            correction.inspect(|correction| kernel.add(band.rows, correction));
+            self.evaluate(kernel, band.first_point, band.known, band.rows);
+            return band.copy_known(width);
+        }
+        if let Some(correction) = correction {
+            self.evaluate(kernel, band.first_point, band.known, correction);
+            let rows = band.rows.chunks_mut(width).zip(correction.chunks(width)).zip(band.known);
+            rows.filter(|(_, known)| known.is_none())
+                .for_each(|((row, term), _)| kernel.add(row, term));
+        }
+        for (row, chunk) in Vec::from_iter(self.late(band)) {
+            band.rows[row * width..][..width].as_flattened_mut().copy_from_slice(chunk);
+        }
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

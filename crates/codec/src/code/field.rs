@@ -4,6 +4,7 @@
 //! subspace and adding is XOR. The logarithm tables are those of `reed-solomon-simd`.
 
 use std::array::from_fn;
+use std::ops::Range;
 use std::sync::OnceLock;
 
 use reed_solomon_simd::engine::{GF_BITS, tables::get_exp_log};
@@ -24,9 +25,20 @@ fn exp(log: Log) -> Element {
     get_exp_log().exp[usize::from(log)]
 }
 
-#[cfg(target_arch = "x86_64")]
 pub(super) fn multiply(a: Element, b: Element) -> Element {
     if a == 0 || b == 0 { 0 } else { exp(add(log(a), log(b))) }
+}
+
+/// For each point of `at`, the product of its differences from all of `points`.
+pub(super) fn products(points: &[usize], at: Range<usize>) -> Vec<Element> {
+    let logs = &get_exp_log().log;
+    let mut products = Vec::from_iter(at.clone().map(|z| {
+        let sum: u32 =
+            points.iter().map(|x| u32::from(logs[usize::from((x ^ z) as Element)])).sum();
+        exp(add(sum as Log, (sum >> GF_BITS) as Log))
+    }));
+    points.iter().filter(|x| at.contains(x)).for_each(|x| products[x - at.start] = 0);
+    products
 }
 
 /// Addition modulo 65,535, in which `!a` is the negative of `a`.

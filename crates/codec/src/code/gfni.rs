@@ -21,9 +21,9 @@ use bytemuck::cast;
 
 use super::{
     field::{self, Element},
-    kernel::{self, Column, Kernel, Known, Missing, Term},
+    kernel::{self, Column, Kernel, Known, Missing, Rows, Term, Way, cut},
+    registers::{butterflies, in_registers},
 };
-use crate::cache::prefetch_line;
 
 /// Four 8 x 8 matrices: low byte to low, high to high, high to low, and low to high.
 type Matrix = [u64; 4];
@@ -56,20 +56,6 @@ impl Gfni {
         }
     }
 
-    /// The butterflies form a binary tree, numbered as a heap. Each has the multiplier that is
-    /// the first point under it, shifted down by its height.
-    #[inline]
-    #[target_feature(enable = "avx512f,avx512bw,gfni")]
-    fn multipliers<const PARTS: usize>(&self, coset: usize) -> [Multiplier; PARTS] {
-        let mut multipliers = [self.multiplier(0); PARTS];
-        for (node, multiplier) in multipliers.iter_mut().enumerate().skip(1) {
-            let depth = node.ilog2();
-            *multiplier =
-                self.multiplier((2 * ((coset << depth) + node - (1 << depth))) as Element);
-        }
-        multipliers
-    }
-
     /// A whole transform of `PARTS` rows, with each column held in registers throughout.
     #[target_feature(enable = "avx512f,avx512bw,gfni")]
     fn butterflies<const PARTS: usize, const INVERSE: bool>(
@@ -78,65 +64,12 @@ impl Gfni {
         coset: usize,
     ) {
         let multipliers = self.multipliers::<PARTS>(coset);
-        for_each_column(work, |rows| butterflies::<PARTS, INVERSE, false>(rows, &multipliers));
-    }
-
-    /// A transform of eight rows, from one place to another.
-    #[target_feature(enable = "avx512f,avx512bw,gfni")]
-    fn butterflies_between<const INVERSE: bool>(
-        &self,
-        from: [&[Column]; 8],
-        mut to: [&mut [Column]; 8],
-        coset: usize,
-    ) {
-        let (multipliers, len) = (self.multipliers(coset), from[0].len());
-        assert!(from.iter().zip(&to).all(|(from, to)| from.len() == len && to.len() == len));
-        for column in 0..len {
-            let mut rows = [cast([0u64; 8]); 8];
-            for (row, part) in rows.iter_mut().zip(&from) {
-                *row = cast(part[column]);
-            }
-            butterflies::<8, INVERSE, false>(&mut rows, &multipliers);
-            for (row, part) in rows.iter().zip(&mut to) {
-                if INVERSE {
-                    // An interpolation writes the next eight rows next, which may be far from the cache.
-                    prefetch_line(part.as_ptr().wrapping_add(8 * len + column));
-                }
-                part[column] = cast(*row);
-            }
-        }
-    }
-
-    #[target_feature(enable = "avx512f,avx512bw,gfni")]
-    fn encode_parts(&self, work: &mut [Column]) {
-        let (low, high) = (self.multipliers(0), self.multipliers(1));
-        for_each_column(work, |rows| {
-            butterflies::<8, true, false>(rows, &high);
-            butterflies::<8, false, true>(rows, &low);
+        for_each_column(work, |rows: &mut [_; PARTS]| {
+            butterflies!(rows, PARTS, multipliers, inverse: INVERSE, first: false, Multiplier::times, _mm512_xor_si512);
         });
     }
 
-    /// [`kernel::decode`], with each column held in registers throughout.
-    #[target_feature(enable = "avx512f,avx512bw,gfni")]
-    fn decode_parts(&self, work: &mut [Column]) {
-        let multipliers = [self.multipliers(0), self.multipliers(1)];
-        for_each_column(work, |rows: &mut [_; 16]| {
-            let [low, high] = rows.as_chunks_mut().0 else { unreachable!() };
-            butterflies::<8, true, true>(low, &multipliers[0]);
-            butterflies::<8, true, false>(high, &multipliers[1]);
-            for row in 0..8 {
-                std::mem::swap(&mut low[row], &mut high[row]);
-                for bit in [1, 2, 4] {
-                    if row & bit == 0 {
-                        low[row] = _mm512_xor_si512(low[row], low[row | bit]);
-                        high[row] = _mm512_xor_si512(high[row], high[row | bit]);
-                    }
-                }
-            }
-            butterflies::<8, false, true>(low, &multipliers[0]);
-            butterflies::<8, false, false>(high, &multipliers[1]);
-        });
-    }
+    in_registers!("avx512f,avx512bw,gfni", __m512i, multiplier -> Multiplier, Multiplier::times, _mm512_xor_si512);
 
     #[target_feature(enable = "avx512f,avx512bw,gfni")]
     fn transform<const INVERSE: bool>(&self, work: &mut [Column], parts: usize, coset: usize) {
@@ -170,11 +103,28 @@ impl Gfni {
     #[target_feature(enable = "avx512f,avx512bw,gfni")]
     fn scale_rows(&self, work: &mut [Column], terms: &[Term<()>], width: usize) {
         kernel::rescale(work, terms, width, |row, factor| {
+            if factor == 1 {
+                return;
+            }
             let multiplier = self.multiplier(factor);
             for column in row {
                 *column = cast(multiplier.times(cast(*column)));
             }
         });
+    }
+
+    #[target_feature(enable = "avx512f,avx512bw,gfni")]
+    fn mix_rows(
+        &self,
+        row: &mut [Column],
+        factor: Element,
+        other: &[Column],
+        other_factor: Element,
+    ) {
+        let (first, second) = (self.multiplier(factor), self.multiplier(other_factor));
+        for (sum, other) in row.iter_mut().zip(other) {
+            *sum = cast(_mm512_xor_si512(first.times(cast(*sum)), second.times(cast(*other))));
+        }
     }
 
     #[target_feature(enable = "avx512f,avx512bw,gfni")]
@@ -215,34 +165,13 @@ impl Kernel for Gfni {
         unsafe { self.scatter(work, terms, columns) }
     }
 
-    fn read_and_ifft(
-        &self,
-        work: &mut [Column],
-        terms: &[Known],
-        columns: Range<usize>,
-        coset: usize,
-    ) {
-        if !are_eight_unscaled(terms) {
-            return kernel::read_and_ifft(self, work, terms, columns, coset);
-        }
-        let from = std::array::from_fn(|part| &terms[part].columns[columns.clone()]);
+    fn transform_between(&self, rows: Rows, way: Way, coset: usize) {
         // SAFETY: as in `fft`.
-        unsafe { self.butterflies_between::<true>(from, cut(work), coset) }
+        unsafe { self.between_any(rows, way, coset) }
     }
 
-    fn fft_and_write(
-        &self,
-        work: &mut [Column],
-        terms: &mut [Missing],
-        columns: Range<usize>,
-        coset: usize,
-    ) {
-        if !are_eight_unscaled(terms) {
-            return kernel::fft_and_write(self, work, terms, columns, coset);
-        }
-        let to = terms.as_chunks_mut().0[0].each_mut().map(|it| &mut it.columns[columns.clone()]);
-        // SAFETY: as in `fft`.
-        unsafe { self.butterflies_between::<false>(cut(work).map(|part| &*part), to, coset) }
+    fn is_direct(&self, _coset: usize, factor: Option<Element>) -> bool {
+        factor.is_none_or(|factor| factor == 1)
     }
 
     fn rescale(&self, work: &mut [Column], terms: &[Term<()>], width: usize) {
@@ -250,19 +179,24 @@ impl Kernel for Gfni {
         unsafe { self.scale_rows(work, terms, width) }
     }
 
-    fn encode(&self, work: &mut [Column]) {
+    fn encode(&self, work: &mut [Column], len: usize) {
         // SAFETY: as in `fft`.
-        unsafe { self.encode_parts(work) }
+        unsafe { self.encode_parts(work, len) }
     }
 
-    fn decode(&self, work: &mut [Column]) {
+    fn decode(&self, halves: [&mut [Column]; 2], len: usize) {
         // SAFETY: as in `fft`.
-        unsafe { self.decode_parts(work) }
+        unsafe { self.decode_parts(halves, len) }
     }
 
     fn add(&self, sums: &mut [Column], columns: &[Column]) {
         // SAFETY: as in `fft`.
         unsafe { Self::add_row(sums, columns) }
+    }
+
+    fn mix(&self, row: &mut [Column], factor: Element, other: &[Column], other_factor: Element) {
+        // SAFETY: as in `fft`.
+        unsafe { self.mix_rows(row, factor, other, other_factor) }
     }
 
     fn add_derivative(&self, sums: &mut [Column], rows: &[Column], width: usize) {
@@ -274,21 +208,6 @@ impl Kernel for Gfni {
         // SAFETY: as in `fft`.
         unsafe { Self::derive(work, width) }
     }
-}
-
-fn are_eight_unscaled<T>(terms: &[Term<T>]) -> bool {
-    terms.len() == 8 && terms.iter().all(|term| term.factor == 1)
-}
-
-/// Cuts `work` into equal parts.
-#[inline(always)]
-fn cut<const PARTS: usize>(work: &mut [Column]) -> [&mut [Column]; PARTS] {
-    let (len, mut rest) = (work.len() / PARTS, work);
-    let mut parts: [&mut [Column]; PARTS] = std::array::from_fn(|_| Default::default());
-    for part in &mut parts {
-        (*part, rest) = rest.split_at_mut(len);
-    }
-    parts
 }
 
 /// Cuts `work` into equal parts, and lets `change` have the same column of each.
@@ -307,32 +226,6 @@ fn for_each_column<const PARTS: usize>(
         change(&mut rows);
         for (row, part) in rows.iter().zip(&mut parts) {
             part[column] = cast(*row);
-        }
-    }
-}
-
-/// Transforms one column. In the `FIRST` coset, the first multiplier of each level is zero.
-#[inline]
-#[target_feature(enable = "avx512f,avx512bw,gfni")]
-fn butterflies<const PARTS: usize, const INVERSE: bool, const FIRST: bool>(
-    rows: &mut [__m512i; PARTS],
-    multipliers: &[Multiplier; PARTS],
-) {
-    for step in 0..PARTS.ilog2() {
-        let height = if INVERSE { step } else { PARTS.ilog2() - 1 - step };
-        for pair in 0..PARTS / 2 {
-            let x = pair + (pair >> height << height);
-            let y = x + (1 << height);
-            let node = (PARTS + x) >> (height + 1);
-            if INVERSE {
-                rows[y] = _mm512_xor_si512(rows[y], rows[x]);
-            }
-            if !(FIRST && node.is_power_of_two()) {
-                rows[x] = _mm512_xor_si512(rows[x], multipliers[node].times(rows[y]));
-            }
-            if !INVERSE {
-                rows[y] = _mm512_xor_si512(rows[y], rows[x]);
-            }
         }
     }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use reed_solomon_simd::engine::{DefaultEngine, Engine, ShardsRefMut};
 
 use super::field::{self, Element};
-use crate::layout::COLUMN_BYTES;
+use crate::layout::{COLUMN_BYTES, MAX_CHUNK_BYTES};
 
 /// 32 symbols: their low bytes, then their high bytes.
 pub(super) type Column = [u8; COLUMN_BYTES];
@@ -16,14 +16,46 @@ pub(super) const MAX_PARTS: usize = 8;
 /// A chunk's place in the transform.
 pub(super) struct Term<Columns> {
     pub(super) point: usize,
-    /// What the chunk is multiplied by on its way in or out.
-    pub(super) factor: Element,
+    /// What the chunk is multiplied by on its way in or out. Coefficients that go from one pass to the next have no
+    /// factor. They stay in the kernel's own form, which need not be that of a chunk.
+    pub(super) factor: Option<Element>,
     pub(super) columns: Columns,
 }
 
 pub(super) type Known<'a> = Term<&'a [Column]>;
 
 pub(super) type Missing<'a> = Term<&'a mut [Column]>;
+
+/// What an empty row stands for. It is as long as the longest chunk.
+pub(super) static ZEROS: [Column; MAX_CHUNK_BYTES / COLUMN_BYTES] = [[0; _]; _];
+
+/// The rows of a small transform from one place to another. Those that are not empty have one length.
+#[derive(Default)]
+pub(super) struct Rows<'a> {
+    /// An empty row is [zero](ZEROS).
+    pub(super) from: [&'a [Column]; MAX_PARTS],
+    /// An empty row is not wanted.
+    pub(super) to: [&'a mut [Column]; MAX_PARTS],
+    /// Rows that the caller needs next. They are fetched into the cache meanwhile, so that arithmetic hides the wait.
+    pub(super) soon: [&'a [Column]; MAX_PARTS],
+}
+
+impl Rows<'_> {
+    pub(super) fn len(&self) -> usize {
+        self.from.iter().map(|row| row.len()).max().unwrap_or(0)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Way {
+    /// An [`ifft`](Kernel::ifft) of eight rows.
+    Inverse,
+    /// An [`fft`](Kernel::fft) of the first so many rows.
+    Forward(usize),
+}
+
+/// Makes a kernel. Each task has its own.
+pub(super) type Choice = fn() -> Box<dyn Kernel>;
 
 pub(super) trait Kernel {
     /// Cuts `work` into 1, 2, 4 or 8 equal `parts`, takes them as coefficients, and replaces them with
@@ -35,17 +67,37 @@ pub(super) trait Kernel {
     /// Undoes [`fft`](Self::fft).
     fn ifft(&self, work: &mut [Column], parts: usize, coset: usize);
 
-    /// Cuts `work` into eight parts, takes them as values at the points 8 to 15, and replaces them with
-    /// the same polynomial's values at the points 0 to 7.
-    fn encode(&self, work: &mut [Column]) {
-        self.ifft(work, MAX_PARTS, 1);
-        self.fft(work, MAX_PARTS, 0);
+    /// Does a small transform from one place to another.
+    fn transform_between(&self, rows: Rows, way: Way, coset: usize) {
+        transform_between(self, rows, way, coset);
     }
 
-    /// Cuts `work` into sixteen parts, takes them as values at the points 0 to 15, and replaces each
-    /// with the sum of all the others, each divided by the difference of the two points.
-    fn decode(&self, work: &mut [Column]) {
-        decode(self, work);
+    /// True if [`transform_between`](Self::transform_between) is quick on this coset of eight points, and
+    /// can take terms with this factor as they are.
+    fn is_direct(&self, _coset: usize, _factor: Option<Element>) -> bool {
+        false
+    }
+
+    /// Takes the parts of `work`, of `len` columns each, as values at the points from 8 on, and zeros up to 15.
+    /// It replaces them with the same polynomial's values at the points from 0 on.
+    fn encode(&self, work: &mut [Column], len: usize) {
+        let mut all = padded(work, len);
+        self.ifft(&mut all, MAX_PARTS, 1);
+        self.fft(&mut all, MAX_PARTS, 0);
+        work.copy_from_slice(&all[..work.len()]);
+    }
+
+    /// Takes the parts of `halves`, of `len` columns each, as values at the points from 0 on and from 8 on, with zeros at
+    /// the rest up to 15. It replaces each with the sum of all the others, each divided by the difference of the two points.
+    fn decode(&self, halves: [&mut [Column]; 2], len: usize) {
+        let mut coefficients = halves.each_ref().map(|half| padded(half, len));
+        (0..2).for_each(|coset| self.ifft(&mut coefficients[coset], MAX_PARTS, coset));
+        for (coset, half) in halves.into_iter().enumerate() {
+            let mut sums = coefficients[1 - coset].clone();
+            self.add_derivative(&mut sums, &coefficients[coset], len);
+            self.fft(&mut sums, MAX_PARTS, coset);
+            half.copy_from_slice(&sums[..half.len()]);
+        }
     }
 
     /// Adds `columns` to `sums`. A kernel overrides this only to compile it for wider registers.
@@ -53,35 +105,14 @@ pub(super) trait Kernel {
         add_rows(sums, [columns]);
     }
 
+    /// Replaces `row` with itself times `factor`, plus `other` times `other_factor`.
+    fn mix(&self, row: &mut [Column], factor: Element, other: &[Column], other_factor: Element);
+
     /// See [`read`].
     fn read(&self, work: &mut [Column], terms: &[Known], columns: Range<usize>);
 
     /// See [`write`].
     fn write(&self, work: &[Column], terms: &mut [Missing], columns: Range<usize>);
-
-    /// [Reads](Self::read) the terms of a `coset`, with zeros for the others, and
-    /// does [`ifft`](Self::ifft). A kernel may do that in one step.
-    fn read_and_ifft(
-        &self,
-        work: &mut [Column],
-        terms: &[Known],
-        columns: Range<usize>,
-        coset: usize,
-    ) {
-        read_and_ifft(self, work, terms, columns, coset);
-    }
-
-    /// Does [`fft`](Self::fft) on the rows of `work`, and [writes](Self::write) the terms. A kernel may do
-    /// that in one step, and leave `work` as it was.
-    fn fft_and_write(
-        &self,
-        work: &mut [Column],
-        terms: &mut [Missing],
-        columns: Range<usize>,
-        coset: usize,
-    ) {
-        fft_and_write(self, work, terms, columns, coset);
-    }
 
     /// See [`rescale`].
     fn rescale(&self, work: &mut [Column], terms: &[Term<()>], width: usize);
@@ -116,6 +147,13 @@ impl Kernel for Portable {
         self.0.ifft(&mut shards, 0, parts, parts, coset * parts);
     }
 
+    fn mix(&self, row: &mut [Column], factor: Element, other: &[Column], other_factor: Element) {
+        let mut product = other.to_vec();
+        self.scale_in_place(&mut product, other_factor);
+        self.scale_in_place(row, factor);
+        self.add(row, &product);
+    }
+
     fn read(&self, work: &mut [Column], terms: &[Known], columns: Range<usize>) {
         read(work, terms, columns, |to, from, factor| self.scale(to, from, factor));
     }
@@ -125,45 +163,66 @@ impl Kernel for Portable {
     }
 
     fn rescale(&self, work: &mut [Column], terms: &[Term<()>], width: usize) {
-        rescale(work, terms, width, |row, factor| self.0.mul(row, field::log(factor)));
+        rescale(work, terms, width, |row, factor| self.scale_in_place(row, factor));
     }
 }
 
 impl Portable {
     fn scale(&self, to: &mut [Column], from: &[Column], factor: Element) {
         to.copy_from_slice(from);
-        self.0.mul(to, field::log(factor));
+        self.scale_in_place(to, factor);
+    }
+
+    fn scale_in_place(&self, row: &mut [Column], factor: Element) {
+        match factor {
+            0 => row.fill([0; _]),
+            1 => {}
+            _ => self.0.mul(row, field::log(factor)),
+        }
     }
 }
 
-/// Does [`Kernel::read_and_ifft`] in two steps.
-#[inline(always)]
-pub(super) fn read_and_ifft(
-    kernel: &(impl Kernel + ?Sized),
-    work: &mut [Column],
-    terms: &[Known],
-    columns: Range<usize>,
-    coset: usize,
-) {
-    let parts = work.len() / columns.len();
-    if terms.len() < parts {
-        work.fill([0; _]);
-    }
-    kernel.read(work, terms, columns);
-    kernel.ifft(work, parts, coset);
+/// A copy of `parts`, of `len` columns each, with zeros to make eight.
+fn padded(parts: &[Column], len: usize) -> Vec<Column> {
+    let mut all = vec![[0; _]; MAX_PARTS * len];
+    all[..parts.len()].copy_from_slice(parts);
+    all
 }
 
-/// Does [`Kernel::fft_and_write`] in two steps.
-#[inline(always)]
-pub(super) fn fft_and_write(
+/// Does [`Kernel::transform_between`] on a copy, a few columns at a time.
+pub(super) fn transform_between(
     kernel: &(impl Kernel + ?Sized),
-    work: &mut [Column],
-    terms: &mut [Missing],
-    columns: Range<usize>,
+    rows: Rows,
+    way: Way,
     coset: usize,
 ) {
-    kernel.fft(work, work.len() / columns.len(), coset);
-    kernel.write(work, terms, columns);
+    let (len, Rows { from, mut to, .. }) = (rows.len(), rows);
+    let parts = if let Way::Forward(parts) = way { parts } else { MAX_PARTS };
+    let mut area = vec![[0; _]; parts * ZEROS.len().min(len)];
+    for columns in (0..len).step_by(ZEROS.len()).map(|start| start..len.min(start + ZEROS.len())) {
+        let work = &mut area[..parts * columns.len()];
+        for (row, from) in work.chunks_mut(columns.len()).zip(from) {
+            row.copy_from_slice(from.get(columns.clone()).unwrap_or(&ZEROS[..columns.len()]));
+        }
+        match way {
+            Way::Inverse => kernel.ifft(work, parts, coset),
+            Way::Forward(_) => kernel.fft(work, parts, coset),
+        }
+        for (row, to) in work.chunks(columns.len()).zip(&mut to).filter(|(_, to)| !to.is_empty()) {
+            to[columns.clone()].copy_from_slice(row);
+        }
+    }
+}
+
+/// Cuts `work` into equal parts.
+#[inline(always)]
+pub(super) fn cut<const PARTS: usize>(work: &mut [Column]) -> [&mut [Column]; PARTS] {
+    let (len, mut rest) = (work.len() / PARTS, work);
+    let mut parts: [&mut [Column]; PARTS] = std::array::from_fn(|_| Default::default());
+    for part in &mut parts {
+        (*part, rest) = rest.split_at_mut(len);
+    }
+    parts
 }
 
 /// Puts these columns of each chunk, times its factor, in its row of `work`, which has 1, 2, 4 or 8.
@@ -205,8 +264,10 @@ pub(super) fn rescale(
     scale: impl Fn(&mut [Column], Element),
 ) {
     let last_row = work.len() / width - 1;
-    for term in terms.iter().filter(|term| term.factor != 1) {
-        scale(&mut work[(term.point & last_row) * width..][..width], term.factor);
+    for term in terms {
+        if let Some(factor) = term.factor {
+            scale(&mut work[(term.point & last_row) * width..][..width], factor);
+        }
     }
 }
 
@@ -214,13 +275,12 @@ pub(super) fn rescale(
 fn multiply(
     to: &mut [Column],
     from: &[Column],
-    factor: Element,
+    factor: Option<Element>,
     scale: impl Fn(&mut [Column], &[Column], Element),
 ) {
-    match (to, from, factor) {
-        ([to], [from], 1) => *to = *from,
-        (to, from, 1) => to.copy_from_slice(from),
-        (to, from, _) => scale(to, from, factor),
+    match factor {
+        None => to.copy_from_slice(from),
+        Some(factor) => scale(to, from, factor),
     }
 }
 
@@ -263,27 +323,6 @@ pub(super) fn differentiate(work: &mut [Column], width: usize) {
             *run = sums;
         }
     }
-}
-
-/// Does [`Kernel::decode`] with a transform of each half, there and back.
-#[inline(always)]
-pub(super) fn decode(kernel: &(impl Kernel + ?Sized), work: &mut [Column]) {
-    let len = work.len() / (2 * MAX_PARTS);
-    let (low, high) = work.split_at_mut(MAX_PARTS * len);
-    kernel.ifft(low, MAX_PARTS, 0);
-    kernel.ifft(high, MAX_PARTS, 1);
-    for row in 0..MAX_PARTS {
-        for at in row * len..(row + 1) * len {
-            let mut sums = [high[at], low[at]];
-            for bit in [1, 2, 4].into_iter().filter(|bit| row & bit == 0) {
-                add(&mut sums[0], &low[at + bit * len]);
-                add(&mut sums[1], &high[at + bit * len]);
-            }
-            [low[at], high[at]] = sums;
-        }
-    }
-    kernel.fft(low, MAX_PARTS, 0);
-    kernel.fft(high, MAX_PARTS, 1);
 }
 
 /// Adds the [derivative](differentiate) of `rows` to `sums`.

@@ -48,14 +48,14 @@ pub(super) fn complete_with<'a>(
     let m = k.next_power_of_two();
     let (mut known, mut missing) = (Vec::with_capacity(k), Vec::with_capacity(k));
     (0..).zip(parity).chain((m..).zip(originals)).for_each(|(point, row)| match row {
-        Row::Known(row) => known.push(Term { point, factor: 1, columns: row.as_chunks().0 }),
+        Row::Known(row) => known.push(Term { point, factor: Some(1), columns: row.as_chunks().0 }),
         Row::Missing(row) => {
-            missing.push(Term { point, factor: 1, columns: row.as_chunks_mut().0 });
+            missing.push(Term { point, factor: Some(1), columns: row.as_chunks_mut().0 });
         }
     });
     let method = Method::new(k, missing.iter().map(|term| term.point));
-    known.iter_mut().for_each(|term| term.factor = method.factor_in(term.point));
-    missing.iter_mut().for_each(|term| term.factor = method.factor_out(term.point));
+    known.iter_mut().for_each(|term| term.factor = Some(method.factor_in(term.point)));
+    missing.iter_mut().for_each(|term| term.factor = Some(method.factor_out(term.point)));
 
     let ((from, to), columns) = (method.points(m), known[0].columns.len());
     let width = slice_columns(to.len()).min(columns);

@@ -8,11 +8,42 @@
 
 use std::ops::Range;
 
-use super::kernel::{Column, Kernel, Known, MAX_PARTS, Missing, Term};
+use super::kernel::{Column, Kernel, Known, MAX_PARTS, Missing, Rows, Term, Way, cut};
 use crate::cache::prefetch;
 
 /// Chunks are too far apart for the processor to guess the next, so we ask for them this far ahead.
 const PREFETCH_CHUNKS: usize = 16;
+
+/// In the upper levels, each band counts as one point. This says which part of the memory holds its coefficients.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Place {
+    pub(super) band: usize,
+    pub(super) part: usize,
+}
+
+/// Replaces the values at `points`, which fill `work`, with coefficients.
+pub(super) fn interpolate_in_place(kernel: &dyn Kernel, work: &mut [Column], points: Range<usize>) {
+    let (parts, part_points) = split(&points);
+    if part_points > 1 {
+        let len = work.len() / parts;
+        for (rows, start) in work.chunks_exact_mut(len).zip(points.clone().step_by(part_points)) {
+            interpolate_in_place(kernel, rows, start..start + part_points);
+        }
+    }
+    kernel.ifft(work, parts, coset(&points));
+}
+
+/// Undoes [`interpolate_in_place`].
+pub(super) fn evaluate_in_place(kernel: &dyn Kernel, work: &mut [Column], points: Range<usize>) {
+    let (parts, part_points) = split(&points);
+    kernel.fft(work, parts, coset(&points));
+    if part_points > 1 {
+        let len = work.len() / parts;
+        for (rows, start) in work.chunks_exact_mut(len).zip(points.step_by(part_points)) {
+            evaluate_in_place(kernel, rows, start..start + part_points);
+        }
+    }
+}
 
 /// From values to coefficients.
 pub(super) struct Interpolation<'a> {
@@ -32,12 +63,9 @@ impl Interpolation<'_> {
         let (parts, part_points) = split(&points);
         if part_points == 1 {
             let count = self.known.iter().take_while(|term| term.point < points.end).count();
-            for later in self.known.iter().skip(PREFETCH_CHUNKS).take(count) {
-                prefetch(&later.columns[self.columns.clone()]);
-            }
             let terms;
             (terms, self.known) = self.known.split_at(count);
-            self.kernel.read_and_ifft(work, terms, self.columns.clone(), coset(&points));
+            self.begin(work, terms, coset(&points));
         } else {
             let rows = work.chunks_exact_mut(part_points * self.columns.len());
             for (rows, start) in rows.zip(points.clone().step_by(part_points)) {
@@ -46,18 +74,42 @@ impl Interpolation<'_> {
             self.kernel.ifft(work, parts, coset(&points));
         }
     }
+
+    /// Does the first levels of the transform, on a `coset` that has these terms.
+    fn begin(&self, work: &mut [Column], terms: &[Known], coset: usize) {
+        let (kernel, columns) = (self.kernel, self.columns.clone());
+        let parts = work.len() / columns.len();
+        if parts == MAX_PARTS && terms.iter().all(|term| kernel.is_direct(coset, term.factor)) {
+            let mut from = [&[][..]; MAX_PARTS];
+            terms.iter().for_each(|it| from[it.point % MAX_PARTS] = &it.columns[columns.clone()]);
+            let soon = std::array::from_fn(|nth| {
+                self.known.get(nth).map_or(&[][..], |it| &it.columns[columns.clone()])
+            });
+            return kernel.transform_between(
+                Rows { from, to: cut(work), soon },
+                Way::Inverse,
+                coset,
+            );
+        }
+        for later in self.known.iter().skip(PREFETCH_CHUNKS - terms.len()).take(terms.len()) {
+            prefetch(&later.columns[columns.clone()]);
+        }
+        if terms.len() < parts {
+            work.fill([0; _]);
+        }
+        kernel.read(work, terms, columns);
+        kernel.ifft(work, parts, coset);
+    }
 }
 
 /// A missing chunk, which takes its value from its row of the work area.
 pub(super) trait Target: Sized {
-    /// Hints that these columns will be written soon.
-    fn prefetch(&self, _columns: Range<usize>) {}
-
-    /// Does the last levels of the transform, on a `coset` that has these terms.
+    /// Does the last levels of the transform, on a `coset` that has these terms. The `later` ones come next.
     fn finish(
         kernel: &dyn Kernel,
         work: &mut [Column],
         terms: &mut [Term<Self>],
+        later: &[Term<Self>],
         columns: Range<usize>,
         coset: usize,
     );
@@ -65,18 +117,34 @@ pub(super) trait Target: Sized {
 
 /// The chunk lies outside the work area.
 impl<'a> Target for &'a mut [Column] {
-    fn prefetch(&self, columns: Range<usize>) {
-        prefetch(&self[columns]);
-    }
-
     fn finish(
         kernel: &dyn Kernel,
         work: &mut [Column],
         terms: &mut [Missing<'a>],
+        later: &[Missing<'a>],
         columns: Range<usize>,
         coset: usize,
     ) {
-        kernel.fft_and_write(work, terms, columns, coset);
+        let parts = work.len() / columns.len();
+        if parts == MAX_PARTS && terms.iter().all(|term| kernel.is_direct(coset, term.factor)) {
+            let mut to: [&mut [Column]; MAX_PARTS] = Default::default();
+            for term in terms {
+                to[term.point % MAX_PARTS] = &mut term.columns[columns.clone()];
+            }
+            let soon = std::array::from_fn(|nth| {
+                later.get(nth).map_or(&[][..], |it| &it.columns[columns.clone()])
+            });
+            return kernel.transform_between(
+                Rows { from: cut(work).map(|row| &*row), to, soon },
+                Way::Forward(parts),
+                coset,
+            );
+        }
+        for later in later.iter().skip(PREFETCH_CHUNKS - terms.len()).take(terms.len()) {
+            prefetch(&later.columns[columns.clone()]);
+        }
+        kernel.fft(work, parts, coset);
+        kernel.write(work, terms, columns);
     }
 }
 
@@ -86,6 +154,7 @@ impl Target for () {
         kernel: &dyn Kernel,
         work: &mut [Column],
         terms: &mut [Term<()>],
+        _: &[Term<()>],
         columns: Range<usize>,
         coset: usize,
     ) {
@@ -111,11 +180,8 @@ impl<T: Target> Evaluation<'_, T> {
         let (parts, part_points) = split(&points);
         if part_points == 1 {
             let count = self.missing.iter().take_while(|term| term.point < points.end).count();
-            for later in self.missing.iter().skip(PREFETCH_CHUNKS).take(count) {
-                later.columns.prefetch(self.columns.clone());
-            }
             let terms = self.missing.split_off_mut(..count).expect("they have been counted");
-            T::finish(self.kernel, work, terms, self.columns.clone(), coset(&points));
+            T::finish(self.kernel, work, terms, self.missing, self.columns.clone(), coset(&points));
         } else {
             self.kernel.fft(work, parts, coset(&points));
             let rows = work.chunks_exact_mut(part_points * self.columns.len());

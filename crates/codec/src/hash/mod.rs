@@ -28,6 +28,12 @@ pub(crate) fn leaves(chunks: &[&[u8]]) -> Vec<Hash> {
     keyed_hashes(LEAF, chunks)
 }
 
+/// Writes the [`leaf`] of each chunk to the place that goes with it.
+pub(crate) fn fill_leaves(chunks: Vec<(&[u8], &mut Hash)>) {
+    let (chunks, places): (Vec<_>, Vec<_>) = chunks.into_iter().unzip();
+    places.into_iter().zip(leaves(&chunks)).for_each(|(place, leaf)| *place = leaf);
+}
+
 /// The [`group`] of each run of `group_size` leaves.
 pub(crate) fn groups(leaves: &[Hash], group_size: usize) -> Vec<Hash> {
     keyed_hashes(GROUP, &Vec::from_iter(leaves.chunks(group_size).map(<[_]>::as_flattened)))

@@ -208,6 +208,11 @@ impl Live {
         self.is_fast_and_local() && self.transfers.expects_originals(block)
     }
 
+    /// The chunks of a block that still lacks some, in order of arrival.
+    pub fn arrived_chunks(&self, block: BlockId) -> Option<&[swell_codec::Chunk]> {
+        self.transfers.arrived_chunks(block)
+    }
+
     /// These chunks of a block, if all of them are in memory.
     pub fn chunk_range(
         &self,

@@ -29,6 +29,11 @@ impl Transfers {
         })
     }
 
+    /// The chunks of a block that still lacks some, in order of arrival.
+    pub fn arrived_chunks(&self, id: BlockId) -> Option<&[Chunk]> {
+        self.memory.get(id).filter(|it| it.fetcher().is_some())?.held().in_order_of_arrival()
+    }
+
     /// These chunks of a block, if all of them are in memory.
     pub fn chunk_range(&self, id: BlockId, indexes: Range<u32>) -> Option<Vec<Chunk>> {
         let held = self.memory.get(id)?.held();

@@ -248,6 +248,14 @@ impl Verified {
         }
     }
 
+    /// The chunks that have come, unless the block is whole.
+    pub fn in_order_of_arrival(&self) -> Option<&[Chunk]> {
+        match &self.content {
+            Content::Partial { chunks, .. } => Some(chunks),
+            Content::Whole(_) => None,
+        }
+    }
+
     /// Every chunk that is held, with its proof.
     pub fn pieces(&self) -> Pieces {
         self.pieces_of(&self.chunks)

@@ -1,87 +1,281 @@
 //! Beginning a rebuild while its chunks still arrive.
 //!
-//! That pays only if a node gets all of a block's originals, as it does on a fast local network. If it does not,
-//! the early work is dropped. Nothing depends on this but time.
+//! On a fast local network a node gets all of a block's originals in order, and encodes them as they come. Elsewhere
+//! it must decode, and begins that when the rest of the chunks will take as long to come as its last early decoding took.
+//! Each chunk that is left adds to the work, so it begins no sooner, and not at all while blocks overlap.
+//!
+//! One thread does these *steps*. A step waits while that thread is busy, and the end of the rebuild does whatever the steps
+//! have not. Nothing depends on this but time. See journal/decoding-before-the-last-chunk.md.
 
-use std::sync::{Arc, mpsc};
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
-use rayon::ThreadPool;
-use swell_codec::Rebuilder;
+use swell_codec::{Chunk, Commitment, ENCODING_RUN, Rebuilder};
+use swell_protocol::BlockId;
 use swell_protocol::live::Live;
-use swell_protocol::{BlockId, Header};
 
-/// A shorter block is rebuilt in about a millisecond.
+use super::crew::Crew;
+
+/// A shorter block is rebuilt in a few milliseconds, of which an early start saves one at most.
 const MIN_EARLY_BYTES: u64 = 2 << 20;
-/// Each early rebuild takes twice its block's memory, so there are only so many.
-const MAX_EARLY: usize = 2;
+/// Each early rebuild takes twice its block's memory, so only so many have begun at a time.
+const MAX_BEGUN: usize = 2;
+/// Of the blocks that are arriving, the latest so many may begin.
+const MAX_WATCHED: usize = 16;
+/// A block that has gained no chunk for this long does not count as overlapping another.
+const STALL: Duration = Duration::from_secs(1);
+/// At most one in so many chunks is left when a decoding begins. More would cost most of what it saves.
+const MIN_CHUNKS_PER_LATE: usize = 10;
+/// A decoding is begun only if one part in so many of it can be done before the last chunk.
+const MIN_PART_HIDDEN: f64 = 3.0;
+/// A decoding gets this many times as long as it is thought to take. Chunks are seen a tick late.
+const MARGIN: f64 = 1.25;
+/// The seconds that an early decoding takes for each byte, until one has been timed: a core with AVX2.
+const FIRST_PACE: f64 = 1.5e-9;
 
-#[derive(Default)]
+/// The blocks that are arriving.
+pub trait Arrivals {
+    /// The chunks of a block that still lacks some, in order of arrival.
+    fn chunks(&self, block: BlockId) -> Option<&[Chunk]>;
+
+    /// True if the block will probably be rebuilt from its originals alone.
+    fn expects_originals(&self, block: BlockId) -> bool;
+
+    /// These chunks, if all of them have come.
+    fn range(&self, block: BlockId, indexes: Range<u32>) -> Option<Vec<Chunk>>;
+}
+
+impl Arrivals for Live {
+    fn chunks(&self, block: BlockId) -> Option<&[Chunk]> {
+        self.arrived_chunks(block)
+    }
+
+    fn expects_originals(&self, block: BlockId) -> bool {
+        self.expects_originals(block)
+    }
+
+    fn range(&self, block: BlockId, indexes: Range<u32>) -> Option<Vec<Chunk>> {
+        self.chunk_range(block, indexes)
+    }
+}
+
 pub struct EarlyRebuilds {
-    blocks: Vec<(Header, Stage)>,
-    /// An early rebuild holds a clone until the pool has done its work, so a starved pool gets no more of them.
+    blocks: Vec<Watched>,
+    /// On one thread, an encoding that keeps up with a fast link would only hold that up.
+    may_encode: bool,
+    /// Each rebuild that has begun holds a clone until its verdict, so a starved pool gets no more of them.
     permits: Arc<()>,
+    pace: Arc<Pace>,
 }
 
-enum Stage {
-    /// No memory is taken for a header alone.
-    Announced,
-    /// The pool is finding its memory.
-    Preparing(mpsc::Receiver<Early>),
-    Begun(Box<Early>),
+/// The seconds that an early decoding takes for each byte of its block, with its waits for a core.
+struct Pace(Mutex<f64>);
+
+impl Pace {
+    fn get(&self) -> f64 {
+        *lock(&self.0)
+    }
+
+    /// One slow decoding, as in a pause of the process, at most quadruples it.
+    fn learn(&self, sample: f64) {
+        let mut pace = lock(&self.0);
+        *pace = (*pace + sample.min(7.0 * *pace)) / 2.0;
+    }
 }
 
-pub struct Early {
-    pub rebuilder: Rebuilder,
-    pub permit: Arc<()>,
+struct Watched {
+    block: BlockId,
+    commitment: Commitment,
+    /// When its first chunks were seen, and how many those were.
+    first: Option<(Instant, usize)>,
+    /// Likewise for its latest.
+    latest: Option<(Instant, usize)>,
+    done: Done,
+    /// No memory is taken before the first step.
+    early: Option<Early>,
 }
 
-impl EarlyRebuilds {
-    pub fn on_announced(&mut self, header: &Header) {
-        let is_long = header.commitment.layout().block_bytes() >= MIN_EARLY_BYTES;
-        if is_long && self.blocks.len() < MAX_EARLY {
-            self.blocks.push((*header, Stage::Announced));
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Done {
+    /// Steps have been given so many of the first originals.
+    Originals(u32),
+    /// It has no further step.
+    All,
+}
+
+enum Step {
+    Encode(Vec<Chunk>),
+    Decode(Vec<Chunk>),
+}
+
+impl Watched {
+    fn note(&mut self, now: Instant, count: usize) {
+        if count > self.latest.map_or(0, |(_, count)| count) {
+            self.first.get_or_insert((now, count));
+            self.latest = Some((now, count));
         }
     }
 
-    /// Gives the pool the originals that have come since the last call.
-    pub fn advance(&mut self, live: &Live, pool: &Arc<ThreadPool>) {
-        let is_of_use = |id| pool.current_num_threads() > 1 && live.expects_originals(id);
-        for (_, stage) in self.blocks.extract_if(.., |(header, _)| !is_of_use(header.id())) {
-            if let Stage::Begun(early) = stage {
-                pool.spawn_fifo(move || drop(early));
-            }
+    fn is_moving(&self, now: Instant) -> bool {
+        self.latest.is_some_and(|(at, _)| now - at < STALL)
+    }
+
+    /// The next originals, if they have come. Steps are long, until the last ones must end soon.
+    fn encoding(&mut self, arrivals: &impl Arrivals) -> Option<Step> {
+        let (Done::Originals(start), k) = (self.done, self.commitment.layout().k()) else {
+            return None;
+        };
+        let run = ENCODING_RUN as u32;
+        let end = k.min(start + ((k - start) / 3 / run).clamp(3, 16) * run);
+        let chunks = arrivals.range(self.block, start..end).filter(|it| !it.is_empty())?;
+        self.done = Done::Originals(end);
+        Some(Step::Encode(chunks))
+    }
+
+    /// All chunks so far, if it is time to decode them.
+    fn decoding(&mut self, arrivals: &impl Arrivals, pace: &Pace) -> Option<Step> {
+        let (layout, (first_at, first), (at, count)) =
+            (self.commitment.layout(), self.first?, self.latest?);
+        let k = layout.k() as usize;
+        let (left, most) =
+            (k.saturating_sub(count), Rebuilder::max_late(&layout).min(k / MIN_CHUNKS_PER_LATE));
+        if self.done == Done::All || left > most || at == first_at {
+            return None;
         }
-        for (header, stage) in &mut self.blocks {
-            let held = |indexes| live.chunk_range(header.id(), indexes);
-            match stage {
-                Stage::Announced if Arc::strong_count(&self.permits) > MAX_EARLY => {}
-                Stage::Announced if held(0..1).is_none() => {}
-                Stage::Announced => {
-                    let (commitment, permit) = (header.commitment, self.permits.clone());
-                    let ((ready, early), coding) = (mpsc::channel(), pool.clone());
-                    pool.spawn_fifo(move || {
-                        _ = ready
-                            .send(Early { rebuilder: Rebuilder::new(commitment, coding), permit });
-                    });
-                    *stage = Stage::Preparing(early);
-                }
-                Stage::Preparing(early) => {
-                    if let Ok(early) = early.try_recv() {
-                        *stage = Stage::Begun(Box::new(early));
+        let rate = (count - first) as f64 / (at - first_at).as_secs_f64();
+        let meanwhile = rate * pace.get() * layout.block_bytes() as f64;
+        // What the late chunks cost is rounded up to a power of two.
+        if left
+            > ((MARGIN * meanwhile) as usize).min(most).next_power_of_two().min(1 << most.ilog2())
+        {
+            return None;
+        }
+        self.done = Done::All;
+        if MIN_PART_HIDDEN * (left as f64) < meanwhile {
+            // Otherwise a pace from a time of shortage would never be measured again.
+            pace.learn(FIRST_PACE.min(pace.get()));
+            return None;
+        }
+        Some(Step::Decode(arrivals.chunks(self.block)?.to_vec()))
+    }
+}
+
+/// A rebuild that has begun. Its steps and its end share it.
+#[derive(Clone)]
+pub struct Early(Arc<Shared>);
+
+struct Shared {
+    stage: Mutex<Stage>,
+    _permit: Arc<()>,
+}
+
+enum Stage {
+    BeforeFirstStep,
+    Begun(Box<Rebuilder>),
+    Taken,
+}
+
+impl Early {
+    fn step(&self, commitment: Commitment, work: impl FnOnce(&mut Rebuilder)) {
+        let mut stage = lock(&self.0.stage);
+        if let Stage::BeforeFirstStep = *stage {
+            *stage = Stage::Begun(Box::new(Rebuilder::new(commitment)));
+        }
+        if let Stage::Begun(rebuilder) = &mut *stage {
+            work(rebuilder);
+        }
+    }
+
+    /// The work so far. It waits for a step that is running, and cancels one that is not.
+    pub fn take(&self) -> Option<Rebuilder> {
+        match std::mem::replace(&mut *lock(&self.0.stage), Stage::Taken) {
+            Stage::Begun(rebuilder) => Some(*rebuilder),
+            Stage::BeforeFirstStep | Stage::Taken => None,
+        }
+    }
+}
+
+impl EarlyRebuilds {
+    pub fn new(coding_threads: usize) -> Self {
+        let pace = Arc::new(Pace(Mutex::new(FIRST_PACE)));
+        Self { blocks: Vec::new(), may_encode: coding_threads > 1, permits: Arc::default(), pace }
+    }
+
+    /// Watches a block that has begun to arrive, unless it is short.
+    pub fn watch(&mut self, block: BlockId, commitment: Commitment) {
+        let is_long = commitment.layout().block_bytes() >= MIN_EARLY_BYTES;
+        if is_long && !self.blocks.iter().any(|it| it.block == block) {
+            if self.blocks.len() >= MAX_WATCHED
+                && let Some(oldest) = self.blocks.iter().position(|it| it.early.is_none())
+            {
+                self.blocks.remove(oldest);
+            }
+            let done = Done::Originals(0);
+            self.blocks.push(Watched {
+                block,
+                commitment,
+                first: None,
+                latest: None,
+                done,
+                early: None,
+            });
+        }
+    }
+
+    /// Gives `crew`, which has one thread, a step if one is due. It returns the rebuilds that are of no more use.
+    pub fn advance(&mut self, now: Instant, crew: &Crew, arrivals: &impl Arrivals) -> Vec<Early> {
+        let ended = self.blocks.extract_if(.., |it| {
+            arrivals.chunks(it.block).map(|chunks| it.note(now, chunks.len())).is_none()
+        });
+        let ended = ended.filter_map(|it| it.early).collect();
+        let is_alone = self.blocks.iter().filter(|it| it.is_moving(now)).count() == 1;
+        for watched in &mut self.blocks {
+            if !crew.has_room()
+                || (watched.early.is_none() && Arc::strong_count(&self.permits) > MAX_BEGUN)
+            {
+                continue;
+            }
+            let step = match arrivals.expects_originals(watched.block) {
+                true if self.may_encode => watched.encoding(arrivals),
+                false if is_alone => watched.decoding(arrivals, &self.pace),
+                _ => None,
+            };
+            let Some(step) = step else { continue };
+            let early = watched.early.get_or_insert_with(|| {
+                Early(Arc::new(Shared {
+                    stage: Mutex::new(Stage::BeforeFirstStep),
+                    _permit: self.permits.clone(),
+                }))
+            });
+            let (early, commitment, pace) = (early.clone(), watched.commitment, self.pace.clone());
+            let queued_at = Instant::now();
+            crew.spawn(move || {
+                early.step(commitment, |rebuilder| match step {
+                    Step::Encode(chunks) => rebuilder.add_originals(&chunks),
+                    Step::Decode(chunks) => {
+                        rebuilder.begin_decoding(chunks);
+                        pace.learn(
+                            queued_at.elapsed().as_secs_f64()
+                                / commitment.layout().block_bytes() as f64,
+                        );
                     }
-                }
-                Stage::Begun(early) => early.rebuilder.advance(held),
-            }
+                });
+            });
         }
+        ended
     }
 
     /// A block's early rebuild, if that has begun.
     pub fn take(&mut self, block: BlockId) -> Option<Early> {
-        let at = self.blocks.iter().position(|(header, _)| header.id() == block)?;
-        match self.blocks.remove(at).1 {
-            Stage::Announced => None,
-            Stage::Preparing(early) => early.try_recv().ok(),
-            Stage::Begun(early) => Some(*early),
-        }
+        let at = self.blocks.iter().position(|it| it.block == block)?;
+        self.blocks.remove(at).early
     }
 }
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+#[cfg(test)]
+mod tests;

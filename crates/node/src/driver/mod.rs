@@ -197,7 +197,7 @@ impl Driver {
             self.tend_queries();
             more |= turn::respond(self);
             self.start_work();
-            self.workers.rebuild_early(self.engine.swarm().live());
+            self.workers.rebuild_early(self.now.real, self.engine.swarm().live());
         }
         while let Some(verdict) = self.workers.rebuild_here() {
             self.now = self.clock.now();

@@ -43,19 +43,22 @@ impl Driver {
         {
             return;
         }
-        if swarm.live().expects_originals(header.id())
-            && swarm.live().recipe_layout(header.id()).is_none()
-        {
-            return self.workers.early.on_announced(header);
-        }
         // A recipe is rebuilt before its block, and is still in memory then.
         let recipe = swarm.live().recipe_layout(header.id());
+        if recipe.is_none() {
+            let expects_originals = swarm.live().expects_originals(header.id());
+            self.workers.early.watch(header.id(), header.commitment);
+            // An early encoding takes its memory with the first chunks.
+            if expects_originals {
+                return;
+            }
+        }
         let layouts = Vec::from_iter(recipe.into_iter().chain([layout]));
         let need = Need { layouts, may_draft: recipe.is_some() };
         if !need.layouts.iter().any(swell_codec::needs_preparing) {
             return self.workers.prepare(need);
         }
-        let least_s = need.layouts[0].block_bytes() as f64 / swarm.live().downlink();
+        let least_s = need.layouts[0].block_bytes() as f64 / self.swarm().live().downlink();
         let at = self.at_random(Duration::from_secs_f64(least_s), 0.2..0.8);
         self.preparation.due[0] = Some((at, need));
         self.next_chores = self.next_chores.min(at);

@@ -7,9 +7,10 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 #[cfg(target_os = "linux")]
 use std::time::Duration;
+use std::time::Instant;
 
 use rayon::ThreadPool;
-use swell_codec::{Chunk, Commitment, Layout, Pieces, Verdict};
+use swell_codec::{Chunk, Commitment, Layout, Pieces, Rebuilder, Verdict};
 use swell_protocol::BlockId;
 use swell_protocol::live::{Input, Live};
 
@@ -51,19 +52,41 @@ fn lengthen_slice() {
     }
 }
 
-/// The rebuilds that have not begun, oldest first. Each holds a block's chunks.
+/// A block that has its chunks.
+struct Rebuild {
+    block: BlockId,
+    commitment: Commitment,
+    chunks: Vec<Chunk>,
+    early: Option<Early>,
+}
+
+impl Rebuild {
+    fn run(&mut self) -> Option<Verdict> {
+        let (block, early) = (self.block, self.early.take());
+        let begun = early.as_ref().and_then(Early::take);
+        let verdict =
+            begun.unwrap_or_else(|| Rebuilder::new(self.commitment)).finish(&mut self.chunks);
+        verdict
+            .inspect_err(
+                |error| tracing::error!(?block, %error, "a rebuild was asked for too early"),
+            )
+            .ok()
+    }
+}
+
+/// The rebuilds that wait for a thread, oldest first.
 #[derive(Clone, Default)]
-struct Rebuilds(Arc<Mutex<VecDeque<(BlockId, Commitment, Pieces)>>>);
+struct Rebuilds(Arc<Mutex<VecDeque<Rebuild>>>);
 
 impl Rebuilds {
-    fn queue(&self) -> MutexGuard<'_, VecDeque<(BlockId, Commitment, Pieces)>> {
+    fn queue(&self) -> MutexGuard<'_, VecDeque<Rebuild>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// A block goes before any blob, whose name is never its root.
-    fn take_next(&self) -> Option<(BlockId, Commitment, Pieces)> {
+    fn take_next(&self) -> Option<Rebuild> {
         let mut queue = self.queue();
-        let block = queue.iter().position(|(id, commitment, _)| id.root == commitment.root());
+        let block = queue.iter().position(|it| it.block.root == it.commitment.root());
         queue.remove(block.unwrap_or(0))
     }
 }
@@ -78,12 +101,13 @@ pub struct Need {
 pub struct Workers {
     mailer: Mailer,
     coding: Arc<ThreadPool>,
-    /// It rebuilds the blocks that need one thread, while it keeps up. A thread of the pool would spin after each.
+    /// It makes the [early](super::early) steps of rebuilds, and rebuilds the blocks that need one thread, while it
+    /// keeps up. A thread of the pool would spin after each.
     rebuilder: Crew,
     /// True while the network thread has time to rebuild short blocks.
     pub is_network_idle: bool,
     /// Those of the present turn.
-    short: VecDeque<(BlockId, Commitment, Pieces)>,
+    short: VecDeque<Rebuild>,
     rebuilds: Rebuilds,
     pub early: EarlyRebuilds,
     pub dropped: QueueDrops,
@@ -101,7 +125,7 @@ impl Workers {
             is_network_idle: false,
             short: VecDeque::new(),
             rebuilds: Rebuilds::default(),
-            early: EarlyRebuilds::default(),
+            early: EarlyRebuilds::new(coding_threads),
             dropped: QueueDrops::default(),
         })
     }
@@ -144,16 +168,17 @@ impl Workers {
     }
 
     /// Goes on with the rebuilds that have begun before their last chunks.
-    pub fn rebuild_early(&mut self, live: &Live) {
-        self.early.advance(live, &self.coding);
+    pub fn rebuild_early(&mut self, now: Instant, live: &Live) {
+        for ended in self.early.advance(now, &self.rebuilder, live) {
+            self.coding.spawn_fifo(move || drop(ended));
+        }
     }
 
     /// Rebuilds a short block on this thread, if one waits for that. It must follow the turn's sending: peers wait for
     /// this node's copies of the chunks that have just come.
     pub fn rebuild_here(&mut self) -> Option<Input> {
-        std::iter::from_fn(|| self.short.pop_front()).find_map(|(block, commitment, mut pieces)| {
-            Some(Input::Rebuilt(block, rebuild(block, &commitment, &mut pieces)?))
-        })
+        std::iter::from_fn(|| self.short.pop_front())
+            .find_map(|mut rebuild| Some(Input::Rebuilt(rebuild.block, rebuild.run()?)))
     }
 
     /// Queues a rebuild, and drops those that are no longer awaited. The protocol bounds the blocks
@@ -162,48 +187,34 @@ impl Workers {
         &mut self,
         block: BlockId,
         commitment: Commitment,
-        mut pieces: Pieces,
+        pieces: Pieces,
         is_awaited: impl Fn(BlockId) -> bool,
     ) {
-        if let Some(Early { rebuilder, permit }) = self.early.take(block) {
-            let mailer = self.mailer.clone();
-            let finished = rebuilder.finish(pieces.chunks, move |verdict, chunks| {
-                drop(permit);
-                deliver(&mailer, block, verdict, chunks);
-            });
-            let Err(chunks) = finished else { return };
-            pieces.chunks = chunks;
-        }
+        let rebuild =
+            Rebuild { block, commitment, chunks: pieces.chunks, early: self.early.take(block) };
         let layout = commitment.layout();
         if self.is_network_idle && layout.block_bytes() <= SHORT_BYTES {
-            return self.short.push_back((block, commitment, pieces));
+            return self.short.push_back(rebuild);
         }
         let mut queue = self.rebuilds.queue();
         let before = queue.len();
-        queue.retain(|&(earlier, ..)| earlier != block && is_awaited(earlier));
+        queue.retain(|earlier| earlier.block != block && is_awaited(earlier.block));
         self.dropped.rebuild += (before - queue.len()) as u64;
-        queue.push_back((block, commitment, pieces));
+        queue.push_back(rebuild);
         drop(queue);
 
         let (rebuilds, mailer) = (self.rebuilds.clone(), self.mailer.clone());
         let job = move || {
-            if let Some((block, commitment, mut pieces)) = rebuilds.take_next()
-                && let Some(verdict) = rebuild(block, &commitment, &mut pieces)
+            if let Some(mut rebuild) = rebuilds.take_next()
+                && let Some(verdict) = rebuild.run()
             {
-                deliver(&mailer, block, verdict, pieces.chunks);
+                deliver(&mailer, rebuild.block, verdict, rebuild.chunks);
             }
         };
         if !(swell_codec::is_serial(&layout) && self.rebuilder.spawn(job.clone())) {
             self.coding.spawn_fifo(job);
         }
     }
-}
-
-fn rebuild(block: BlockId, commitment: &Commitment, pieces: &mut Pieces) -> Option<Verdict> {
-    let verdict = swell_codec::rebuild_from(commitment, &mut pieces.chunks);
-    verdict
-        .inspect_err(|error| tracing::error!(?block, %error, "a rebuild was asked for too early"))
-        .ok()
 }
 
 /// Gives the protocol the verdict that these chunks have led to.
