@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import Any
 
 import compare
+from cores import Cores
 from harness import Run, percentile
 from sustained_tcp import BulkTcp
 
@@ -30,7 +31,7 @@ UNEVEN_SIGMA = 0.7
 TCP_LEAD_S = 2
 SCENARIO = """\
 seed = {seed}
-warm_up_s = 30
+warm_up_s = {warm_up_s}
 tail_s = {give_up_s}
 
 [validators]
@@ -74,9 +75,17 @@ class Case:
     workload: str
     loss_percent: int
     # A slot's bytes, as a share of what the slowest link carries in a slot.
-    load_percent: int
+    load_percent: float
     # A key of sustained_results.TRAFFIC.
     traffic: str = "even"
+
+    @property
+    def warm_up_s(self) -> float:
+        return 30
+
+    @property
+    def give_up_s(self) -> float:
+        return GIVE_UP_S
 
     @property
     def proposers(self) -> int:
@@ -100,7 +109,8 @@ class Case:
         path.write_text(
             SCENARIO.format(
                 seed=network.seed,
-                give_up_s=GIVE_UP_S,
+                warm_up_s=self.warm_up_s,
+                give_up_s=self.give_up_s,
                 hosts=network.hosts,
                 mbps=network.slowest_mbps,
                 most_mbps=5 * network.slowest_mbps,
@@ -186,7 +196,7 @@ async def play(
     ], began
 
 
-async def measure_peer(case: Case, settings: Json) -> Json:
+async def measure_peer(case: Case, settings: Json, cores: Cores | None = None) -> Json:
     settings = dict(settings)
     excused_share = settings.pop("excused_share", 0)
     if case.traffic == "tcp":
@@ -195,9 +205,13 @@ async def measure_peer(case: Case, settings: Json) -> Json:
         # has no such rule, and nor have packets that come through the shaper.
         settings.setdefault("shaper_ms", 5000)
     with tempfile.TemporaryDirectory(prefix="swell-peers-", dir="/dev/shm") as directory:
-        run, tcp = Run(Path(directory), GIVE_UP_S), BulkTcp()
+        run, tcp = Run(Path(directory), case.give_up_s), BulkTcp()
         try:
+            if cores:
+                cores.enter()
             await run.start([case.write_scenario(run.directory)], settings)
+            if cores:
+                cores.leave_to_peers(run.links.child.pid, [host.child.pid for host in run.hosts])
             # Every host first proposes off the clock, which opens TCP's windows on every path.
             turns = list(range(case.network.hosts)) * case.proposers
             practice = [{"proposer": it, "size_bytes": round(case.mean_mb * 1e6)} for it in turns]
@@ -247,12 +261,16 @@ def wait_for(testnet: Future[Json], path: Path, text: str) -> str:
     return contents
 
 
-def measure_swell(case: Case) -> Json:
+def measure_swell(case: Case, cores: Cores | None = None) -> Json:
     with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor() as pool:
         scenario, out = case.write_scenario(Path(directory)), Path(directory) / "run"
         history, tcp = out / "history-0.jsonl", BulkTcp()
+        if cores:
+            cores.enter()
         testnet = pool.submit(compare.measure_swell, [scenario], Path(directory))
         try:
+            if cores:
+                cores.leave_to_validators(case.network.hosts)
             wait_for(testnet, history, "{")
             plan = json.loads((out / "run.json").read_text())["plan"]
             if case.traffic == "tcp":
@@ -267,7 +285,8 @@ def measure_swell(case: Case) -> Json:
             raise RuntimeError(f"Swell returned other bytes than were published: {wrong}")
         records = list(map(json.loads, history.read_text().splitlines()))
         # The testnet idles after its last delivery, and a peer's run does not.
-        end_s = max(it["t_s"] for it in records if it["event"] == "get_end") + SLOT_S
+        ends_s = (it["t_s"] for it in records if it["event"] == "get_end")
+        end_s = max(ends_s, default=math.inf) + SLOT_S
         records = [it for it in records if it["t_s"] <= end_s]
         cpu_s = sum(it["cpu_ms"] for it in records if it["event"] == "usage") / 1e3
         busy = [it["cpu_busy"] for it in records if it["event"] == "host"]

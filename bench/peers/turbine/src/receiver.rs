@@ -142,8 +142,8 @@ impl Receiver {
         slot.data.extend(data.into_iter().map(|shred| (shred.index(), shred)));
         if slot.is_complete() {
             let data = std::mem::take(&mut slot.data);
-            let join = || Shredder::deshred(data.values().map(Shred::payload));
-            self.deliveries.deliver(block, || join().expect("the slot is complete"));
+            let join = move || Shredder::deshred(data.values().map(Shred::payload));
+            self.deliveries.deliver(block, move || join().expect("the slot is complete"));
         }
         // The validator retransmits the shreds that it recovers, too.
         for bytes in recovered {
