@@ -29,6 +29,9 @@ pub(super) const LEAST_LIMIT: f64 = 40.0 * BYTES_PER_MBIT;
 const DOUBLING_SPANS: f64 = 4.0;
 /// A node counts as starved for this long after a heavy load or a late timer. By then the packets that it held up have been read.
 const STARVED_FOR: Duration = Duration::from_millis(1500);
+/// Spare packets are *costly* from this load on, and for so long afterwards. Leaving them out lowers the load, and so do
+/// the driver's longer ticks, so a shorter memory would bring them back with every other block.
+const COSTLY: (f64, Duration) = (0.4, Duration::from_secs(8));
 /// Optional work shrinks from [`HEAVY_LOAD`] on, and has this share of its budget left at [`FULL_LOAD`]. The floor keeps
 /// the defences against liars working on a host that is always busy.
 pub(crate) const LEAST_SHARE: f64 = 1.0 / 16.0;
@@ -49,6 +52,7 @@ pub(super) struct Cpu {
     starved_until: Time,
     /// True while live blocks are queued for this node.
     is_backlogged: bool,
+    costly_until: Time,
 }
 
 impl Cpu {
@@ -61,6 +65,7 @@ impl Cpu {
             limit: f64::INFINITY,
             starved_until: Time::ZERO,
             is_backlogged: false,
+            costly_until: Time::ZERO,
         }
     }
 
@@ -90,6 +95,10 @@ impl Cpu {
         self.limit
     }
 
+    pub fn is_costly(&self, now: Time) -> bool {
+        now < self.costly_until
+    }
+
     pub fn is_starved(&self, now: Time) -> bool {
         now < self.starved_until
     }
@@ -117,6 +126,9 @@ impl Cpu {
         let traffic = bytes.saturating_sub(before) as f64 / 2.0 / (now - then).as_secs_f64();
         self.load += weight * (load - self.load);
         self.traffic += weight * (traffic - self.traffic);
+        if self.load >= COSTLY.0 {
+            self.costly_until = now + COSTLY.1;
+        }
         let carried = self.traffic * AIMED_LOAD / self.load;
         if self.is_short() && self.is_backlogged {
             self.limit = carried.max(LEAST_BACKLOGGED_LIMIT);

@@ -141,6 +141,11 @@ impl Capacity {
         self.cpu.is_short()
     }
 
+    /// True if spare packets would cost time on the CPU, however idle the link is.
+    pub fn is_cpu_costly(&self, now: Time) -> bool {
+        self.cpu.is_costly(now) || self.cpu_limit().is_some()
+    }
+
     /// The share of its budget that optional work may use: 1 while the CPU has room, and a sixteenth when it is full.
     pub fn cpu_share(&self) -> f64 {
         self.cpu.share()

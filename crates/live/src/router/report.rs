@@ -240,6 +240,11 @@ impl Live {
         self.transfers.affordable_delay(self.cx.now, env!(self)).min(self.egress.burst_time())
     }
 
+    /// True if the next piece of a live block would have to wait for the uplink's pace.
+    pub fn is_uplink_full(&self) -> bool {
+        !self.egress.has_room(self.cx.now, crate::egress::Pace::Live)
+    }
+
     /// The median of the least round trips to the validators that have a link.
     pub fn median_round_trip(&self) -> Option<Duration> {
         let links = &self.peers.links;

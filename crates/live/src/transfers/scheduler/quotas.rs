@@ -16,6 +16,7 @@ impl Transfers {
     /// Gives a block that has just gone live its quota, and its place unless its slot has yet to begin.
     pub(in crate::transfers) fn enqueue(&mut self, now: Time, id: BlockId, env: &Env) {
         let is_overloaded = env.overlays.is_overloaded(now);
+        let is_cpu_costly = env.peers.capacity.is_cpu_costly(now);
         let is_backlogged = is_overloaded || !self.lag(env).is_zero();
         let is_seeding_another = self
             .memory
@@ -45,11 +46,9 @@ impl Transfers {
         let quota =
             if is_long && env.peers.capacity.is_fast_and_local() && !conditions.has_withholders {
                 Quota::when_local(&conditions, self.tuning.quota)
-            } else if is_exception {
+            } else if is_exception && !is_cpu_costly {
                 Quota::default()
-            } else if (env.peers.members.scale() >= CROWDED_SCALE
-                || env.peers.capacity.is_cpu_short()
-                || env.peers.capacity.cpu_limit().is_some())
+            } else if (env.peers.members.scale() >= CROWDED_SCALE || is_cpu_costly)
                 && !conditions.has_withholders
             {
                 self.load.quota(&conditions, QuotaTuning { fill: 0.0, ..self.tuning.quota })

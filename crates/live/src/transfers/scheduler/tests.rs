@@ -459,3 +459,25 @@ fn a_quota_is_raised_for_a_monitor_that_is_short_unless_it_has_a_backlog() {
     };
     assert_eq!([0, 900].map(gets_more_seeds), [true, false]);
 }
+
+#[test]
+fn a_block_has_a_quota_while_the_cpu_has_lately_been_loaded_however_idle_the_links_are() {
+    let has_quota = |load, chunks, seconds_later| {
+        let mut rig = Rig::new();
+        for _ in 0..200 {
+            rig.world.wait(ms(100));
+            let World { cx, peers, .. } = &mut rig.world;
+            peers.capacity.on_cpu_load(cx, load, ms(400));
+        }
+        rig.world.wait(Duration::from_secs(seconds_later));
+        let block = Sample::new(SLOT, chunks);
+        rig.announce(block.header);
+        rig.get(block.header).unwrap().has_quota()
+    };
+    // The longer block is an exception, which has no quota on any links.
+    for chunks in [32, 8192] {
+        let cases = [(0.1, 0), (0.45, 0), (0.45, 5), (0.45, 10)];
+        let found = cases.map(|(load, later)| has_quota(load, chunks, later));
+        assert_eq!(found, [false, true, true, false], "{chunks} chunks");
+    }
+}
