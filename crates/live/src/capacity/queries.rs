@@ -143,7 +143,7 @@ impl Capacity {
 
     /// True if spare packets would cost time on the CPU, however idle the link is.
     pub fn is_cpu_costly(&self, now: Time) -> bool {
-        self.cpu.is_costly(now) || self.cpu_limit().is_some()
+        self.cpu.is_costly(now) || self.is_cpu_short() || self.cpu_limit().is_some()
     }
 
     /// The share of its budget that optional work may use: 1 while the CPU has room, and a sixteenth when it is full.
