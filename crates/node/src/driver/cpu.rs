@@ -103,6 +103,11 @@ impl CpuMeter {
         self.is_busy
     }
 
+    /// The mean share of the time in which the thread's work has waited for a core.
+    pub(crate) fn waiting(&self) -> f64 {
+        (self.demand - self.running).max(0.0)
+    }
+
     /// How far the mean demand has come from the first of these shares to the second, from 0 to 1.
     pub(crate) fn demand_between(&self, [low, high]: [f64; 2]) -> f64 {
         ((self.demand - low) / (high - low)).clamp(0.0, 1.0)

@@ -7,6 +7,7 @@ mod addresses;
 mod clients;
 mod cpu;
 pub mod crew;
+mod crowding;
 mod cut_roster;
 mod disk;
 mod early;
@@ -127,6 +128,7 @@ impl Driver {
             if let Some(demand) = cpu.after_turn([began, Instant::now()], rebuild_waits) {
                 self.handle(live::Input::CpuLoad(demand));
                 ticker.review(&self, &cpu);
+                self.transport.helpers.are_cores_crowded = ticker.is_crowded();
             }
             // On a fast local network, a block would wait longer for helpers than they save.
             self.transport.helpers.is_network_busy =

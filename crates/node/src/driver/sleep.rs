@@ -5,13 +5,14 @@
 //!
 //! A turn begins with cold caches, so it costs much the same however few packets it has. The tick is therefore as long as
 //! the moving blocks can afford. Once the thread takes a good part of a core, it grows to what the paths' delays hide,
-//! and further as the thread gets short of CPU.
+//! and further as the thread gets short of CPU. It is longest on [crowded](super::crowding) cores.
 //! journal/cpu-on-capped-links.md and journal/few-and-cheap-turns.md have the measurements.
 
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
+use super::crowding::Crowding;
 use super::inbox::Inbox;
 use super::{CHORE_INTERVAL, CpuMeter, Driver};
 use crate::clock::Now;
@@ -42,6 +43,9 @@ pub struct Ticker {
     tick: Duration,
     /// The tick that the thread's demand for CPU calls for.
     for_load: Duration,
+    crowding: Crowding,
+    /// The tick that crowded cores call for.
+    for_crowding: Duration,
 }
 
 impl Ticker {
@@ -49,16 +53,26 @@ impl Ticker {
         let buffer = driver.transport.socket().buffer_use();
         let buffer_bytes = buffer.map_or(SOCKET_BUFFER_BYTES, |it| it.limit_bytes) as f64;
         let (traffic, for_load) = ((0, driver.now.real), Duration::ZERO);
-        Self { buffer_bytes, traffic, tick: driver.tick, for_load }
+        let (crowding, for_crowding) = (Crowding::new(driver.now.real), Duration::ZERO);
+        Self { buffer_bytes, traffic, tick: driver.tick, for_load, crowding, for_crowding }
+    }
+
+    /// True while the thread keeps waiting for a core.
+    pub fn is_crowded(&self) -> bool {
+        self.crowding.is_crowded()
     }
 
     /// Takes in a new measure of the load.
     pub fn review(&mut self, driver: &Driver, cpu: &CpuMeter) {
         let short = (MAX_LENGTHENING * driver.tick).mul_f64(cpu.demand_between(SHORTAGE));
         let worth = cpu.demand_between(WORTH_SAVING);
-        let round_trip = (worth > 0.0).then(|| driver.swarm().live().median_round_trip()).flatten();
-        let hidden = driver.clock.real(round_trip.unwrap_or_default() / ROUND_TRIP_PARTS);
-        self.for_load = short.max(hidden.mul_f64(worth));
+        let is_needed = worth > 0.0 || self.is_crowded();
+        let round_trip = is_needed.then(|| driver.swarm().live().median_round_trip()).flatten();
+        let round_trip = driver.clock.real(round_trip.unwrap_or_default());
+        self.for_load = short.max((round_trip / ROUND_TRIP_PARTS).mul_f64(worth));
+        let received_bytes = driver.transport.counters().received_bytes;
+        self.crowding.review(Instant::now(), cpu.waiting(), received_bytes);
+        self.for_crowding = self.crowding.tick(round_trip, BUFFER_SHARE * self.buffer_bytes);
     }
 
     /// The tick that follows a turn, if traffic flows.
@@ -70,6 +84,14 @@ impl Ticker {
                 < std::mem::replace(&mut self.traffic, (datagrams, real)).1
                     + 2 * self.tick.max(driver.tick);
         let is_helped = driver.transport.helpers.is_active();
+        // Even sparse traffic gathers then. Pieces that wait for the uplink's pace would leave it idle in so long a tick.
+        if self.for_crowding > MAX_LENGTHENING * driver.tick
+            && real < self.traffic.1 + 2 * self.for_crowding
+            && !(is_helped || driver.transport.is_buffer_tight(time))
+            && !driver.swarm().live().is_uplink_full()
+        {
+            return Some(self.for_crowding);
+        }
         if !is_helped && (!is_flowing || driver.transport.is_buffer_tight(time)) {
             self.tick = driver.tick;
             return None;

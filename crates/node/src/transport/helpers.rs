@@ -40,6 +40,8 @@ pub struct Helpers {
     until: Time,
     /// True while the network thread has so much work that it should pass on all that it can.
     pub is_network_busy: bool,
+    /// True while the network thread waits for cores. It is then behind for want of those, and no helper would get one.
+    pub are_cores_crowded: bool,
     /// The helper that takes this turn's batches, and how many more packets it takes.
     sender: Option<(usize, usize)>,
     threads: Vec<Helper>,
@@ -71,7 +73,7 @@ impl Helpers {
     }
 
     pub fn may_help(&self) -> bool {
-        self.max_threads > 0
+        self.max_threads > 0 && (self.is_network_busy || !self.are_cores_crowded)
     }
 
     /// True if a helper is at work or has left results. It wakes nobody for those.
@@ -105,10 +107,11 @@ impl Helpers {
         }
         let waiting_bytes = wire.socket().buffer_use().map_or(0, |buffer| buffer.used_bytes);
         let wanted = waiting_bytes.saturating_sub(MIN_READ_BYTES).div_ceil(BYTES_PER_READER);
-        if wanted > 1 {
+        if wanted > 1 && self.may_help() {
             self.until = now.time + HELP_SPAN;
         }
-        for _ in self.readers()..wanted.min(self.max_threads) {
+        let most = if self.may_help() { self.max_threads } else { 0 };
+        for _ in self.readers()..wanted.min(most) {
             let Some(helper) = self.choose(Work::Read, wire) else { break };
             let (reads, openers) = (self.reads.clone(), openers.clone());
             self.threads[helper].run(Work::Read, move |wire| reads.read_once(wire, &openers));

@@ -225,6 +225,21 @@ fn helpers_deliver_each_peers_packets_in_order_and_count_every_byte() {
 }
 
 #[test]
+fn on_crowded_cores_only_a_busy_network_thread_has_helpers() {
+    for is_busy in [false, true] {
+        let mut network = confirmed_pair(false);
+        let helpers = &mut network.transport(0).helpers;
+        helpers.set_cores(8);
+        (helpers.are_cores_crowded, helpers.is_network_busy) = (true, is_busy);
+        let packets = burst(600, CHUNK_BYTES);
+        packets.iter().for_each(|packet| network.send(0, 1, packet));
+        network.run(ms(100));
+        assert!(network.take_heard(1) == heard(0, &packets));
+        assert_eq!(network.transport(0).helpers.started() > 0, is_busy);
+    }
+}
+
+#[test]
 fn nothing_overtakes_the_packets_that_a_helper_has_yet_to_send() {
     for closes in [false, true] {
         let mut network = confirmed_pair(false);

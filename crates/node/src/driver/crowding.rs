@@ -1,0 +1,96 @@
+//! Whether the network thread shares its cores with more work than they carry, and how long packets may then gather.
+//!
+//! The cores are *crowded* while the thread keeps waiting for one. Every turn then begins with caches that other threads
+//! have emptied, so fewer and longer turns do the same work for less, and a helper thread only adds hand-overs.
+//! The tick therefore grows until the waiting falls. See journal/starved-cores.md.
+
+use std::time::{Duration, Instant};
+
+/// The waiting is averaged over this long, so that one block's burst on an otherwise idle host changes nothing.
+const SPAN: Duration = Duration::from_secs(1);
+/// Between these shares of the time in which work waits for a core, the tick grows from nothing to its longest.
+const WAITING: [f64; 2] = [0.15, 0.45];
+/// A longer tick would let the protocol take a provider for quiet, which it does after twice this.
+const LONGEST_TICK: Duration = Duration::from_millis(40);
+/// The tick is at most one part in so many of the median round trip, so that a block's three hops add one round trip.
+const ROUND_TRIP_PARTS: u32 = 3;
+/// The highest rate of arrivals is remembered for about this long, which spans the pauses between blocks of a fast chain.
+const PEAK_SPAN: Duration = Duration::from_secs(4);
+
+pub struct Crowding {
+    reviewed_at: Instant,
+    waiting: f64,
+    /// All the bytes that had been received by the last review, and their highest rate of late, in bytes a second.
+    received_bytes: u64,
+    peak_rate: f64,
+}
+
+impl Crowding {
+    pub fn new(now: Instant) -> Self {
+        Self { reviewed_at: now, waiting: 0.0, received_bytes: 0, peak_rate: 0.0 }
+    }
+
+    /// Takes in the share of the time since the last review in which work has waited for a core.
+    pub fn review(&mut self, now: Instant, waiting: f64, received_bytes: u64) {
+        let span = now - std::mem::replace(&mut self.reviewed_at, now);
+        let kept = |over| (-span.div_duration_f64(over)).exp();
+        self.waiting = waiting + (self.waiting - waiting) * kept(SPAN);
+        let bytes = received_bytes - std::mem::replace(&mut self.received_bytes, received_bytes);
+        self.peak_rate = (self.peak_rate * kept(PEAK_SPAN)).max(bytes as f64 / span.as_secs_f64());
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.waiting > WAITING[0]
+    }
+
+    /// How long packets may gather on paths with this `round_trip`, if the socket has room for so many bytes.
+    pub fn tick(&self, round_trip: Duration, room_bytes: f64) -> Duration {
+        let [low, high] = WAITING;
+        let share = ((self.waiting - low) / (high - low)).clamp(0.0, 1.0);
+        let wanted = LONGEST_TICK.min(round_trip / ROUND_TRIP_PARTS).mul_f64(share);
+        Duration::try_from_secs_f64(room_bytes / self.peak_rate).map_or(wanted, |it| it.min(wanted))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FAR: Duration = Duration::from_millis(200);
+    const ROOM_BYTES: f64 = 2e6;
+
+    /// Lets so many tenths of a second pass, with this waiting and these bytes a second.
+    fn pass(crowding: &mut Crowding, tenths: u32, waiting: f64, rate: u64) {
+        for _ in 0..tenths {
+            let now = crowding.reviewed_at + Duration::from_millis(100);
+            crowding.review(now, waiting, crowding.received_bytes + rate / 10);
+        }
+    }
+
+    #[test]
+    fn lasting_waits_lengthen_the_tick_until_they_end_and_a_burst_does_not() {
+        let crowding = &mut Crowding::new(Instant::now());
+        pass(crowding, 2, 0.7, 1_000_000);
+        assert_eq!(
+            (crowding.is_crowded(), crowding.tick(FAR, ROOM_BYTES)),
+            (false, Duration::ZERO)
+        );
+        pass(crowding, 10, 0.7, 1_000_000);
+        assert_eq!((crowding.is_crowded(), crowding.tick(FAR, ROOM_BYTES)), (true, LONGEST_TICK));
+        pass(crowding, 13, 0.0, 1_000_000);
+        assert_eq!(
+            (crowding.is_crowded(), crowding.tick(FAR, ROOM_BYTES)),
+            (false, Duration::ZERO)
+        );
+    }
+
+    #[test]
+    fn near_peers_and_a_small_buffer_keep_the_tick_short_even_between_blocks() {
+        let (crowding, ms) = (&mut Crowding::new(Instant::now()), Duration::from_millis);
+        pass(crowding, 20, 0.9, 0);
+        assert_eq!(crowding.tick(ms(3), ROOM_BYTES), ms(1));
+        pass(crowding, 1, 0.9, 20_000_000);
+        pass(crowding, 3, 0.9, 0);
+        assert!((ms(5)..ms(6)).contains(&crowding.tick(FAR, 100_000.0)));
+    }
+}
