@@ -3,12 +3,46 @@
 //! Nothing here does I/O or reads a clock. The network thread runs it over QUIC, threads and a disk,
 //! and the simulator runs the same code over its models of those.
 
+use std::collections::BTreeMap;
+
 use swell_codec::Root;
 use swell_protocol::wire::Packet;
 use swell_protocol::{Engine, Input, Output, PeerId, PublishError, Slot, Time, live};
 
 /// The engine must be polled after so many packets, or its acknowledgements fall behind.
 pub(crate) const MAX_BATCH_INPUTS: usize = 128;
+/// On crowded cores a turn takes in this many times more before it sends, so that it sends fewer and longer bursts.
+pub(crate) const CROWDED_BATCHES: usize = 4;
+
+/// The inputs since the engine was last polled.
+#[derive(Default)]
+struct Batch {
+    packets: usize,
+    /// These are counted only on crowded cores. A batch has 512 peers at most.
+    by_peer: BTreeMap<PeerId, usize>,
+}
+
+impl Batch {
+    /// Counts an input, and says whether it ends the batch. Each link has acknowledgements of its own, so a long batch
+    /// does no harm while no peer has more than [`MAX_BATCH_INPUTS`] in it.
+    fn is_ended_by(&mut self, input: &Input, is_crowded: bool) -> bool {
+        let (peer, packets) = match input {
+            Input::Live(live::Input::Run(peer, run)) => (Some(*peer), run.chunks().len()),
+            Input::Live(live::Input::Packet(peer, _)) => (Some(*peer), 1),
+            _ => (None, 1),
+        };
+        self.packets += packets;
+        if !is_crowded {
+            return self.packets >= MAX_BATCH_INPUTS;
+        }
+        let of_peer = peer.map_or(0, |peer| {
+            let count = self.by_peer.entry(peer).or_default();
+            *count += packets;
+            *count
+        });
+        of_peer >= MAX_BATCH_INPUTS || self.packets >= CROWDED_BATCHES * MAX_BATCH_INPUTS
+    }
+}
 
 /// An engine, and all that surrounds it.
 pub trait Host {
@@ -26,6 +60,11 @@ pub trait Host {
 
     /// The next thing that the transport has received or noticed.
     fn poll_input(&mut self) -> Option<Input>;
+
+    /// True while the host keeps waiting for a core, so that saving CPU saves more time than forwarding early does.
+    fn are_cores_crowded(&self) -> bool {
+        false
+    }
 
     /// How many packets it takes before its next [`flush`](Self::flush).
     fn send_room(&self) -> usize {
@@ -65,16 +104,13 @@ pub(crate) fn receive(host: &mut impl Host) -> bool {
 
 /// Its second half. Says whether more may be waiting in the engine.
 pub(crate) fn respond(host: &mut impl Host) -> bool {
-    let mut batch = 0;
+    let (mut batch, is_crowded) = (Batch::default(), host.are_cores_crowded());
     loop {
         while let Some(input) = host.poll_input() {
-            batch += match &input {
-                Input::Live(live::Input::Run(_, run)) => run.chunks().len(),
-                _ => 1,
-            };
+            let is_last = batch.is_ended_by(&input, is_crowded);
             handle(host, input);
-            if batch >= MAX_BATCH_INPUTS {
-                batch = 0;
+            if is_last {
+                batch = Batch::default();
                 transmit(host);
             }
         }
@@ -151,5 +187,21 @@ fn tell(host: &mut impl Host, input: Input) {
     match input {
         Input::Live(live::Input::Run(peer, run)) => engine.handle_run(now, peer, run),
         input => engine.handle(now, input),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_is_longer_on_crowded_cores_but_has_no_more_of_one_peer() {
+        let length = |peers: u32, is_crowded| {
+            let packet = |peer| live::Input::Packet(PeerId(peer), Packet::default()).into();
+            let (mut batch, mut inputs) = (Batch::default(), (0..peers).cycle().map(packet));
+            1 + inputs.position(|input| batch.is_ended_by(&input, is_crowded)).unwrap()
+        };
+        assert_eq!([length(1, false), length(16, false), length(1, true)], [MAX_BATCH_INPUTS; 3]);
+        assert_eq!(length(16, true), CROWDED_BATCHES * MAX_BATCH_INPUTS);
     }
 }

@@ -342,6 +342,10 @@ impl Host for Driver {
             })
     }
 
+    fn are_cores_crowded(&self) -> bool {
+        self.transport.helpers.are_cores_crowded
+    }
+
     fn send_room(&self) -> usize {
         if self.transport.helpers.may_help() { TURN_PACKETS } else { usize::MAX }
     }

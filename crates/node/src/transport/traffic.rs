@@ -12,6 +12,7 @@ use super::gauge::MIN_DATAGRAMS;
 use super::helpers::BEHIND_PACKETS;
 use crate::clock::Now;
 use crate::socket::Received;
+use crate::turn::CROWDED_BATCHES;
 
 /// Reading so many bursts first lets the protocol see what has come before its timers judge a peer.
 const BURSTS_PER_TURN: usize = 128;
@@ -52,7 +53,12 @@ impl Transport {
     /// Reads the socket on this thread. Says whether it may have more, and how many datagrams it had.
     fn read(&mut self, now: Now, limit: usize, arrivals: &mut Vec<Arrival>) -> (bool, usize) {
         let (mut more, mut bursts, mut datagrams) = (true, 0, 0);
-        while more && datagrams < limit && bursts < BURSTS_PER_TURN {
+        let batches = if self.helpers.are_cores_crowded { CROWDED_BATCHES } else { 1 };
+        // The kernel merges up to 64 datagrams in a burst, so the longer read is only for those that came singly.
+        let has_room = |bursts, datagrams| {
+            bursts < BURSTS_PER_TURN || usize::max(bursts, datagrams) < batches * BURSTS_PER_TURN
+        };
+        while more && datagrams < limit && has_room(bursts, datagrams) {
             // A read of nothing but empty datagrams counts too.
             bursts += 1;
             more = self.wire.receive(now.real, |read| {
