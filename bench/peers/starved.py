@@ -123,7 +123,7 @@ def arguments() -> argparse.Namespace:
 def run(args: argparse.Namespace, cores: Cores, it: Series, network: Network, traffic: str) -> None:
     def carries(mb_s: float) -> bool:
         case = StarvedCase(network, it.workload, 0, 100 * 8 * mb_s / SLOWEST_MBPS, traffic)
-        row = {"system": it.system, "variant": it.variant, "settings": it.settings}
+        row: Json = {"system": it.system, "variant": it.variant, "settings": it.settings}
         row |= {"name": args.name} if args.name and it.system == "swell" else {}
         row |= {"cores": args.cores, "mb_s": mb_s} | asdict(case) | measure(it, case, cores)
         with args.results.open("a") as file:

@@ -210,7 +210,7 @@ async def measure_peer(case: Case, settings: Json, cores: Cores | None = None) -
             if cores:
                 cores.enter()
             await run.start([case.write_scenario(run.directory)], settings)
-            if cores:
+            if cores and run.links:
                 cores.leave_to_peers(run.links.child.pid, [host.child.pid for host in run.hosts])
             # Every host first proposes off the clock, which opens TCP's windows on every path.
             turns = list(range(case.network.hosts)) * case.proposers

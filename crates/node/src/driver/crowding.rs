@@ -45,11 +45,22 @@ impl Crowding {
 
     /// How long packets may gather on paths with this `round_trip`, if the socket has room for so many bytes.
     pub fn tick(&self, round_trip: Duration, room_bytes: f64) -> Duration {
-        let [low, high] = WAITING;
-        let share = ((self.waiting - low) / (high - low)).clamp(0.0, 1.0);
-        let wanted = LONGEST_TICK.min(round_trip / ROUND_TRIP_PARTS).mul_f64(share);
+        let wanted = LONGEST_TICK.min(round_trip / ROUND_TRIP_PARTS).mul_f64(degree(self.waiting));
         Duration::try_from_secs_f64(room_bytes / self.peak_rate).map_or(wanted, |it| it.min(wanted))
     }
+
+    /// The load to tell the protocol while the tick is lengthened, if the thread has had this `demand` and this `waiting`.
+    ///
+    /// The thread now sleeps where it would have waited, so its demand alone would show room on cores that are full.
+    pub fn load(&self, demand: f64, waiting: f64) -> f64 {
+        demand + (1.0 - demand) * degree(self.waiting.min(waiting))
+    }
+}
+
+/// How crowded the cores are, from 0 to 1.
+fn degree(waiting: f64) -> f64 {
+    let [low, high] = WAITING;
+    ((waiting - low) / (high - low)).clamp(0.0, 1.0)
 }
 
 #[cfg(test)]
@@ -82,6 +93,13 @@ mod tests {
             (crowding.is_crowded(), crowding.tick(FAR, ROOM_BYTES)),
             (false, Duration::ZERO)
         );
+    }
+
+    #[test]
+    fn the_longest_tick_hides_no_full_cores_and_the_load_falls_as_soon_as_the_waiting_does() {
+        let crowding = &mut Crowding::new(Instant::now());
+        pass(crowding, 30, 0.5, 1_000_000);
+        assert_eq!([crowding.load(0.5, 0.5), crowding.load(0.1, 0.05)], [1.0, 0.1]);
     }
 
     #[test]

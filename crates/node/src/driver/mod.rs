@@ -126,8 +126,8 @@ impl Driver {
             more = self.turn(&mut inbox, more);
             let rebuild_waits = self.workers.is_behind();
             if let Some(demand) = cpu.after_turn([began, Instant::now()], rebuild_waits) {
-                self.handle(live::Input::CpuLoad(demand));
-                ticker.review(&self, &cpu);
+                let load = ticker.review(&self, &cpu, demand);
+                self.handle(live::Input::CpuLoad(load));
                 self.transport.helpers.are_cores_crowded = ticker.is_crowded();
             }
             // On a fast local network, a block would wait longer for helpers than they save.

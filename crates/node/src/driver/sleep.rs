@@ -62,8 +62,8 @@ impl Ticker {
         self.crowding.is_crowded()
     }
 
-    /// Takes in a new measure of the load.
-    pub fn review(&mut self, driver: &Driver, cpu: &CpuMeter) {
+    /// Takes in the `demand` of the period that has just ended, and gives the load to tell the protocol.
+    pub fn review(&mut self, driver: &Driver, cpu: &CpuMeter, demand: f64) -> f64 {
         let short = (MAX_LENGTHENING * driver.tick).mul_f64(cpu.demand_between(SHORTAGE));
         let worth = cpu.demand_between(WORTH_SAVING);
         let is_needed = worth > 0.0 || self.is_crowded();
@@ -73,6 +73,12 @@ impl Ticker {
         let received_bytes = driver.transport.counters().received_bytes;
         self.crowding.review(Instant::now(), cpu.waiting(), received_bytes);
         self.for_crowding = self.crowding.tick(round_trip, BUFFER_SHARE * self.buffer_bytes);
+        if self.gathers(driver) { self.crowding.load(demand, cpu.waiting()) } else { demand }
+    }
+
+    /// True if crowded cores call for a longer tick than any other cause may.
+    fn gathers(&self, driver: &Driver) -> bool {
+        self.for_crowding > MAX_LENGTHENING * driver.tick
     }
 
     /// The tick that follows a turn, if traffic flows.
@@ -85,7 +91,7 @@ impl Ticker {
                     + 2 * self.tick.max(driver.tick);
         let is_helped = driver.transport.helpers.is_active();
         // Even sparse traffic gathers then. Pieces that wait for the uplink's pace would leave it idle in so long a tick.
-        if self.for_crowding > MAX_LENGTHENING * driver.tick
+        if self.gathers(driver)
             && real < self.traffic.1 + 2 * self.for_crowding
             && !(is_helped || driver.transport.is_buffer_tight(time))
             && !driver.swarm().live().is_uplink_full()
