@@ -16,8 +16,8 @@ pub fn dump(cx: &crate::cx::Cx, peers: &crate::peers::Peers, more: String) {
     let mut q = Vec::from_iter(links.linked().iter().filter_map(|&p| Some(links.get(p)?.recent_rtt()?.saturating_sub(links.rtt(p)?))));
     q.sort();
     let c = &peers.capacity;
-    line += &format!(" load={} short={} lim={} links={} q50={} dq={} up={} down={}", 100.0*c.cpu_load(), 100*c.is_cpu_short() as u32, c.cpu_limit().unwrap_or(0.0)/1e6, links.linked().len(), q.get(q.len()/2).map_or(0, |d| d.as_millis()), c.downlink_delay().as_millis(), c.uplink()/1e6, c.downlink()/1e6);
-    line += &format!(" room={}", c.cpu_room_bytes().unwrap_or(0.0)/1e6);
+    line += &format!(" load={} short={} lim={} links={} q50={} dq={} up={} down={}", 100.0*c.cpu_load(), 100*c.is_cpu_short() as u32, c.cpu_limit().unwrap_or(0.0)/1e6, links.linked().len(), q.get(q.len()/2).map_or(0, |d| d.as_millis()), c.read_delay().as_millis(), c.uplink()/1e6, c.downlink()/1e6);
+    line += &format!(" room={}", c.cpu_room_bytes().min(99e6)/1e6);
     if let Some(l) = links.get(crate::PeerId(0)) { line += &l.xs(); }
     for (k, v) in cx.counters.incidents.iter() { line += &format!(" +i.{}={v}", k); }
     for (k, v) in cx.counters.dropped.iter() { line += &format!(" +d.{}={v}", k); }

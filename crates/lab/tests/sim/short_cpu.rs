@@ -8,11 +8,11 @@ use swell_protocol::Dropped;
 use crate::harness::{Outcome, run};
 
 /// Runs validators whose links are far faster than their cores.
-fn on_fast_links(count: usize, rest: &str) -> Outcome {
+fn on_fast_links(count: usize, mbps: u32, rest: &str) -> Outcome {
     let text = format!(
         "seed = 1
          warm_up_s = 8
-         validators = {{ count = {count}, classes = [{{ name = 'all', mbps = 100 }}] }}
+         validators = {{ count = {count}, classes = [{{ name = 'all', mbps = {mbps} }}] }}
          network = {{ regions = 'world' }}
          {rest}"
     );
@@ -54,6 +54,7 @@ fn slowest_s(blocks: &[(f64, Option<f64>)], from_s: f64) -> f64 {
 fn blocks_are_accepted_and_on_time_again_soon_after_a_shortage_at_all_nodes() {
     let outcome = on_fast_links(
         8,
+        100,
         "tail_s = 2
          node = { slot_s = 0.2, cpu = { cores = 0.1 } }
          blocks = { count = 60, size_mb = 0.16, proposers_per_slot = 4 }
@@ -65,4 +66,33 @@ fn blocks_are_accepted_and_on_time_again_soon_after_a_shortage_at_all_nodes() {
     assert!(blocks.iter().all(|&(at_s, through_s)| at_s < 8.0 || through_s.is_some()));
     let unchecked = outcome.total(|it| it.dropped.get(Dropped::UncheckablePiece));
     assert!(unchecked < 200, "{unchecked} pieces were dropped unchecked");
+}
+
+#[test]
+fn every_accepted_block_comes_though_the_load_is_three_times_what_the_cores_carry() {
+    let outcome = on_fast_links(
+        20,
+        100,
+        "tail_s = 10
+         node = { slot_s = 0.1, cpu = { cores = 0.015 } }
+         blocks = { count = 90, size_mb = 0.1 }",
+    );
+    let blocks = blocks(&outcome);
+    let (accepted, slowest_s) =
+        (blocks.iter().flat_map(|it| it.1).count(), slowest_s(&blocks, 0.0));
+    assert!(accepted >= 20 && slowest_s < 12.0, "{accepted} blocks, within {slowest_s} s");
+}
+
+#[test]
+fn a_starved_node_has_all_blocks_soon_after_its_cores_return() {
+    let outcome = on_fast_links(
+        8,
+        1000,
+        "tail_s = 4
+         node = { slot_s = 0.2, cpu = { cores = 1 } }
+         blocks = { count = 30, size_mb = 0.3, proposers_per_slot = 4 }
+         events = [{ at_s = 0, for_s = 6, do = { cores = 0.03 }, who.list = [5] }]",
+    );
+    let later_s = blocks(&outcome).iter().flat_map(|it| it.1).fold(0.0, f64::max) - 6.0;
+    assert!(later_s < 2.5, "{later_s} s");
 }

@@ -43,9 +43,10 @@ const LEAST_BACKLOGGED_LIMIT: f64 = BYTES_PER_MBIT;
 pub(super) struct Cpu {
     /// When the last report came, and all the bytes that had been sent and received by then.
     mark: Option<(Time, u64)>,
-    /// The mean load over a slot, and over [`LEAST_SPAN`].
+    /// The mean load over a slot and over [`LEAST_SPAN`], and the last that was reported.
     load: f64,
     recent_load: f64,
+    last_load: f64,
     /// The mean of the two directions.
     traffic: f64,
     limit: f64,
@@ -61,6 +62,7 @@ impl Cpu {
             mark: None,
             load: 0.0,
             recent_load: 0.0,
+            last_load: 0.0,
             traffic: 0.0,
             limit: f64::INFINITY,
             starved_until: Time::ZERO,
@@ -75,6 +77,10 @@ impl Cpu {
 
     pub fn is_short(&self) -> bool {
         self.recent_load > AIMED_LOAD
+    }
+
+    pub fn was_just_full(&self) -> bool {
+        self.last_load > AIMED_LOAD
     }
 
     /// The share of its budget that optional work may use, from 1 down to [`LEAST_SHARE`].
@@ -119,6 +125,7 @@ impl Cpu {
         if load >= HEAVY_LOAD {
             self.starved_until = now + STARVED_FOR;
         }
+        self.last_load = load;
         let recent_weight = 1.0 - (-(now - then).div_duration_f64(LEAST_SPAN)).exp();
         self.recent_load += recent_weight * (load - self.recent_load);
         let spans = (now - then).div_duration_f64(slot.max(LEAST_SPAN));

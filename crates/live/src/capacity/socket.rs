@@ -6,10 +6,13 @@
 
 use std::time::Duration;
 
+use super::cpu::Cpu;
 use crate::Time;
 
 /// On full cores, packets should wait this long. That keeps the cores busy between two acknowledgements.
 const AIMED_QUEUE: Duration = Duration::from_millis(60);
+/// A queue this long limits the senders at the first report of full cores. The mean load would take several more.
+const URGENT_QUEUE: Duration = Duration::from_millis(250);
 /// One report changes the room by a factor between these. Senders hear of a change only a round trip later.
 const LEAST_STEP: f64 = 0.8;
 const MOST_STEP: f64 = 2.0;
@@ -58,7 +61,7 @@ impl SocketRoom {
     }
 
     /// Takes in a report on the CPU, and all the bytes that have been read.
-    pub fn review(&mut self, now: Time, read_bytes: u64, is_cpu_short: bool) {
+    pub fn review(&mut self, now: Time, read_bytes: u64, cpu: &Cpu) {
         let (then, before) = self.mark;
         if now == then {
             return;
@@ -69,6 +72,7 @@ impl SocketRoom {
         self.read_rate = latest + kept * (self.read_rate - latest);
         let (waits, packets) = std::mem::take(&mut self.waits);
         self.queue = waits.checked_div(packets).unwrap_or(self.queue / 2);
+        let is_cpu_short = cpu.is_short() || (cpu.was_just_full() && self.queue > URGENT_QUEUE);
         let step = match is_cpu_short {
             true => AIMED_QUEUE.div_duration_f64(self.queue).sqrt().clamp(LEAST_STEP, MOST_STEP),
             false => MOST_STEP,
@@ -91,11 +95,14 @@ mod tests {
     /// The room after each of these reports, which come every 100 ms at a node that reads 10 MB a second.
     fn rooms(reports: &[(usize, Duration, bool)]) -> Vec<Option<f64>> {
         let (mut room, mut nth) = (SocketRoom { mark: (START, 0), ..SocketRoom::default() }, 0);
+        let mut cpu = Cpu::new();
         Vec::from_iter(reports.iter().map(|&(count, queue, is_cpu_short)| {
             for _ in 0..count {
                 nth += 1;
                 room.on_read(700, queue);
-                room.review(START + ms(100 * nth), 1_000_000 * nth, is_cpu_short);
+                let now = START + ms(100 * nth);
+                cpu.observe(now, f64::from(u8::from(is_cpu_short)), 0, ms(100), 1e9);
+                room.review(now, 1_000_000 * nth, &cpu);
             }
             room.bytes().map(|it| (it / 1e4).round() * 1e4)
         }))
@@ -103,14 +110,21 @@ mod tests {
 
     #[test]
     fn neither_full_cores_nor_a_queue_alone_limit_the_senders() {
-        assert_eq!(rooms(&[(50, AIMED_QUEUE, true), (50, 9 * AIMED_QUEUE, false)]), [None, None]);
+        assert_eq!(rooms(&[(50, 9 * AIMED_QUEUE, false), (50, AIMED_QUEUE, true)]), [None, None]);
+    }
+
+    #[test]
+    fn only_a_very_long_queue_limits_them_at_the_first_report_of_full_cores() {
+        let is_limited =
+            |queue| rooms(&[(9, Duration::ZERO, false), (1, queue, true)])[1].is_some();
+        assert_eq!([URGENT_QUEUE, 2 * URGENT_QUEUE].map(is_limited), [false, true]);
     }
 
     #[test]
     fn the_room_has_a_floor_and_ends_within_a_second_of_the_queue_or_of_the_shortage() {
         let full = (50, 9 * AIMED_QUEUE, true);
         let least = Some(10e6 * AIMED_QUEUE.as_secs_f64());
-        let reports = [full, (8, Duration::ZERO, true), full, (8, 9 * AIMED_QUEUE, false)];
+        let reports = [full, (8, Duration::ZERO, true), full, (9, 9 * AIMED_QUEUE, false)];
         assert_eq!(rooms(&reports), [least, None, least, None]);
     }
 }

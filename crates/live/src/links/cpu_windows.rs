@@ -112,7 +112,7 @@ impl Links {
             providers.contains(&peer)
                 || self
                     .get(peer)
-                    .and_then(|link| link.burst_at())
+                    .and_then(|link| link.inbound.burst_at)
                     .is_some_and(|at| now - at < SENDS_FOR)
         };
         let senders = Vec::from_iter(self.linked.iter().copied().filter(is_sender));
@@ -122,7 +122,7 @@ impl Links {
         for peer in senders {
             let Some(session) = self.sessions.get_mut(&peer) else { continue };
             let window = CpuWindow::new(now, least.max(each * shares(&peer) as f64) as usize);
-            let given = session.link.given_cpu_window();
+            let given = &mut session.link.inbound.cpu_window;
             let [new, old] = [window.packets(now), given.packets(now + LIFE / 2)]
                 .map(|it| it.unwrap_or(DEFAULT_PACKETS) as f64);
             if new.max(old) >= STEP * new.min(old) {

@@ -54,7 +54,9 @@ impl Links {
     pub fn share_buffer(&mut self, cx: &mut Cx, room_packets: usize) {
         let now = cx.now;
         let is_fast = |&peer: &PeerId| {
-            self.get(peer).and_then(|link| link.burst_at()).is_some_and(|at| now - at < FAST_FOR)
+            self.get(peer)
+                .and_then(|link| link.inbound.burst_at)
+                .is_some_and(|at| now - at < FAST_FOR)
         };
         let senders = self.linked.iter().copied().filter(is_fast).count();
         let Some(packets) = room_packets.checked_div(senders) else { return };
@@ -63,7 +65,7 @@ impl Links {
         let is_told = |peer: &PeerId| room_packets < DEFAULT_PACKETS || is_fast(peer);
         for peer in Vec::from_iter(self.linked.iter().copied().filter(is_told)) {
             let Some(session) = self.sessions.get_mut(&peer) else { continue };
-            let given = session.link.given_window();
+            let given = &mut session.link.inbound.window;
             if 4 * share.packets <= 3 * given.packets(now + LIFE / 2) {
                 *given = share;
                 self.send(cx, peer, Message::Window(share.packets as u16));

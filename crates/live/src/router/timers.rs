@@ -222,7 +222,7 @@ impl Live {
             members.is_active(epoch).then_some(if sheds { turn } else { turn.min(Turn::Near) })
         };
         self.transfers.review_presence(now, env!(self));
-        let backlog = self.transfers.backlog(env!(self));
+        let backlog = self.transfers.backlog(now, env!(self));
         self.overlays.set_backlog(backlog, self.transfers.is_behind(now, env!(self)));
         self.peers.capacity.set_backlogged(backlog > LONG_BACKLOG);
         self.overlays.review_overload(now, members.current_epoch(), &self.peers.for_overlay());

@@ -88,6 +88,11 @@ impl Transfers {
         self.delays.least().saturating_sub(usual_delay(env))
     }
 
+    /// True if live blocks come late here, or the network is overloaded.
+    pub(super) fn is_backlogged(&self, now: Time, env: &Env) -> bool {
+        env.overlays.is_overloaded(now) || !self.lag(env).is_zero()
+    }
+
     /// The lag that the blocks under way suggest. It shows a backlog sooner, but a liar's blocks can feign it.
     pub(super) fn suspected_lag(&self, env: &Env) -> Duration {
         self.lag(env).max(self.delays.suspected.saturating_sub(usual_delay(env)))
@@ -142,10 +147,10 @@ impl Transfers {
             && self.memory.iter().all(|it| !it.is_contested())
     }
 
-    pub fn backlog(&self, env: &Env) -> Duration {
+    pub fn backlog(&self, now: Time, env: &Env) -> Duration {
         let (capacity, lag) = (&env.peers.capacity, self.suspected_lag(env));
         let needs = self.time_on_link(env);
-        if capacity.is_cpu_short() {
+        if capacity.is_cpu_short() || capacity.is_behind_for_cpu(now) {
             // The newest headers are still in the socket, and the oldest have waited there.
             let unread = capacity.read_delay();
             let backlog =

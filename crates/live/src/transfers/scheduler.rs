@@ -141,11 +141,10 @@ impl Transfers {
     pub(super) fn order<'a>(&self, now: Time, env: &Env<'a>) -> Order<'a> {
         let (members, counts_debts) = (&env.peers.members, self.shares.counts_debts(now));
         let mut tuning = self.tuning.scheduler;
-        let is_overloaded = env.overlays.is_overloaded(now);
-        if is_overloaded {
+        if env.overlays.is_overloaded(now) {
             tuning.hop_ms = tuning.overloaded_hop_ms;
         }
-        let has_backlog = is_overloaded || !self.lag(env).is_zero();
+        let has_backlog = self.is_backlogged(now, env);
         Order { now, members, counts_debts, has_backlog, tuning }
     }
 }

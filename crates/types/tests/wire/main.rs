@@ -489,6 +489,7 @@ fn message() -> impl Strategy<Value = Message> {
                 Message::Refuse(block),
                 Message::WantTrain { kb_per_s: lane_kb_per_s, wait_ms: short, span_ms: !short },
                 Message::LimitTrains(lane_kb_per_s),
+                Message::CpuWindow(short),
                 Message::Reserve(block, flag),
                 Message::Extra(block, short.cast_signed()),
                 Message::Relaying(block.root),

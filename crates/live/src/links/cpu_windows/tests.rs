@@ -153,3 +153,23 @@ fn a_wider_window_ends_the_wait_for_a_timeout_that_the_shortage_has_stretched() 
     world.wait(ms(400));
     assert_eq!(world.poll_links().len(), 1);
 }
+
+#[test]
+fn a_peer_with_full_cores_is_not_silent_while_it_is_heard_from() {
+    let is_silent = |is_heard: bool| {
+        let mut world = sender(Some(40));
+        let number = carry(&mut world);
+        world.wait(ms(50));
+        acknowledge(&mut world, number, u8::MAX);
+        carry(&mut world);
+        for _ in 0..40 {
+            world.wait(ms(100));
+            world.poll_links();
+            if is_heard {
+                acknowledge(&mut world, number, u8::MAX);
+            }
+        }
+        !world.peers.links.is_live(PEER)
+    };
+    assert_eq!([true, false].map(is_silent), [false, true]);
+}

@@ -17,7 +17,7 @@ impl Transfers {
     pub(in crate::transfers) fn enqueue(&mut self, now: Time, id: BlockId, env: &Env) {
         let is_overloaded = env.overlays.is_overloaded(now);
         let is_cpu_costly = env.peers.capacity.is_cpu_costly(now);
-        let is_backlogged = is_overloaded || !self.lag(env).is_zero();
+        let is_backlogged = self.is_backlogged(now, env);
         let is_seeding_another = self
             .memory
             .iter()
