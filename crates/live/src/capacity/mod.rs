@@ -274,7 +274,8 @@ impl Capacity {
         let bytes = cx.counters.sent_bytes.total() + self.received_bytes;
         let rates = self.rates();
         self.cpu.observe(cx.now, load, bytes, slot, rates.up.max(rates.down));
-        self.socket.review(cx.now, self.received_bytes, &self.cpu);
+        let link_rate = self.best_downlink().max(self.downlink());
+        self.socket.review(cx.now, self.received_bytes, &self.cpu, link_rate);
     }
 
     /// Says whether live blocks are queued for this node.

@@ -13,6 +13,8 @@ use crate::Time;
 const AIMED_QUEUE: Duration = Duration::from_millis(60);
 /// A queue this long limits the senders at the first report of full cores. The mean load would take several more.
 const URGENT_QUEUE: Duration = Duration::from_millis(250);
+/// A node that reads this share of its downlink's rate is not held back by its cores, and the queue may well be the link's.
+const LINK_SHARE: f64 = 0.5;
 /// One report changes the room by a factor between these. Senders hear of a change only a round trip later.
 const LEAST_STEP: f64 = 0.8;
 const MOST_STEP: f64 = 2.0;
@@ -60,8 +62,8 @@ impl SocketRoom {
         );
     }
 
-    /// Takes in a report on the CPU, and all the bytes that have been read.
-    pub fn review(&mut self, now: Time, read_bytes: u64, cpu: &Cpu) {
+    /// Takes in a report on the CPU, and all the bytes that have been read from a link of this rate.
+    pub fn review(&mut self, now: Time, read_bytes: u64, cpu: &Cpu, link_rate: f64) {
         let (then, before) = self.mark;
         if now == then {
             return;
@@ -72,7 +74,8 @@ impl SocketRoom {
         self.read_rate = latest + kept * (self.read_rate - latest);
         let (waits, packets) = std::mem::take(&mut self.waits);
         self.queue = waits.checked_div(packets).unwrap_or(self.queue / 2);
-        let is_cpu_short = cpu.is_short() || (cpu.was_just_full() && self.queue > URGENT_QUEUE);
+        let is_cpu_short = (cpu.is_short() || (cpu.was_just_full() && self.queue > URGENT_QUEUE))
+            && self.read_rate.max(latest) < LINK_SHARE * link_rate;
         let step = match is_cpu_short {
             true => AIMED_QUEUE.div_duration_f64(self.queue).sqrt().clamp(LEAST_STEP, MOST_STEP),
             false => MOST_STEP,
@@ -94,6 +97,10 @@ mod tests {
 
     /// The room after each of these reports, which come every 100 ms at a node that reads 10 MB a second.
     fn rooms(reports: &[(usize, Duration, bool)]) -> Vec<Option<f64>> {
+        rooms_behind(1e9, reports)
+    }
+
+    fn rooms_behind(link_rate: f64, reports: &[(usize, Duration, bool)]) -> Vec<Option<f64>> {
         let (mut room, mut nth) = (SocketRoom { mark: (START, 0), ..SocketRoom::default() }, 0);
         let mut cpu = Cpu::new();
         Vec::from_iter(reports.iter().map(|&(count, queue, is_cpu_short)| {
@@ -102,7 +109,7 @@ mod tests {
                 room.on_read(700, queue);
                 let now = START + ms(100 * nth);
                 cpu.observe(now, f64::from(u8::from(is_cpu_short)), 0, ms(100), 1e9);
-                room.review(now, 1_000_000 * nth, &cpu);
+                room.review(now, 1_000_000 * nth, &cpu, link_rate);
             }
             room.bytes().map(|it| (it / 1e4).round() * 1e4)
         }))
@@ -111,6 +118,11 @@ mod tests {
     #[test]
     fn neither_full_cores_nor_a_queue_alone_limit_the_senders() {
         assert_eq!(rooms(&[(50, 9 * AIMED_QUEUE, false), (50, AIMED_QUEUE, true)]), [None, None]);
+    }
+
+    #[test]
+    fn the_queue_of_a_link_that_is_nearly_full_is_not_blamed_on_busy_cores() {
+        assert_eq!(rooms_behind(12.5e6, &[(50, 9 * AIMED_QUEUE, true)]), [None]);
     }
 
     #[test]
