@@ -97,32 +97,19 @@ fn bench(len: usize) {
 /// A rebuild that begins when the last so many `chunks` are still to come.
 fn bench_early(encoded: &Encoded, chunks: &[Chunk], late: usize) {
     let (len, early) = (encoded.block().len(), &chunks[..chunks.len() - late]);
-    let begin = |early| {
+    let begin = || {
         let mut rebuilder = Rebuilder::new(encoded.commitment());
         rebuilder.begin_decoding(early);
         rebuilder
     };
-    measure(
-        len,
-        &format!("  before the last {late}"),
-        || early.to_vec(),
-        |early| drop(begin(early)),
-    );
+    measure(len, &format!("  before the last {late}"), || (), |()| drop(begin()));
     // As in a node, the chunks are in order of index, and are freed later.
     let mut sorted = chunks.to_vec();
     sorted.sort_by_key(Chunk::index);
     let sorted = RefCell::new(sorted);
-    measure(
-        len,
-        "  after them",
-        || begin(early.to_vec()),
-        |rebuilder| {
-            assert!(matches!(
-                rebuilder.finish(&mut sorted.borrow_mut()),
-                Ok(Verdict::Available(_))
-            ));
-        },
-    );
+    measure(len, "  after them", begin, |rebuilder| {
+        assert!(matches!(rebuilder.finish(&mut sorted.borrow_mut()), Ok(Verdict::Available(_))));
+    });
 }
 
 /// Each chunk in an allocation of its own, as if from a packet.

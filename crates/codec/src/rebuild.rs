@@ -122,25 +122,25 @@ impl Rebuilder {
 
     /// Does the larger part of a decoding, unless these are too few chunks or it has been done. The fewer are still to come,
     /// the less [`finish`](Self::finish) has to do. Duplicates, and chunks of another root, are ignored.
-    pub fn begin_decoding(&mut self, chunks: Vec<Chunk>) {
-        let (k, mut chunks) = (self.commitment.layout().k(), distinct(&self.commitment, chunks));
-        chunks.truncate(k as usize);
-        if matches!(self.progress, Progress::Encoding(_))
-            && k as usize - chunks.len() <= Decoder::max_late(&self.shape)
-        {
-            let decoder = self.decoder(&chunks);
-            chunks.retain(|chunk| chunk.index() >= k);
-            self.progress = Progress::Decoding(decoder, chunks);
+    pub fn begin_decoding(&mut self, chunks: &[Chunk]) {
+        if matches!(self.progress, Progress::Encoding(_)) {
+            let (k, root) = (self.commitment.layout().k(), self.commitment.root());
+            let (mut known, mut parity, mut late) =
+                (vec![None; self.leaves.len()], Vec::new(), k as usize);
+            for chunk in chunks.iter().filter(|chunk| chunk.proof().root() == root) {
+                let index = chunk.index() as usize;
+                if late > 0 && known[index].replace(&chunk.bytes()[..]).is_none() {
+                    late -= 1;
+                    self.leaves[index] = *chunk.leaf();
+                    parity.extend((chunk.index() >= k).then(|| chunk.clone()));
+                }
+            }
+            if late <= Decoder::max_late(&self.shape) {
+                let halves = self.halves.each_mut().map(|half| &mut **half);
+                self.progress =
+                    Progress::Decoding(Decoder::begin(self.shape, &known, halves), parity);
+            }
         }
-    }
-
-    fn decoder(&mut self, chunks: &[Chunk]) -> Decoder {
-        let mut known = vec![None; self.leaves.len()];
-        for chunk in chunks {
-            known[chunk.index() as usize] = Some(&chunk.bytes()[..]);
-            self.leaves[chunk.index() as usize] = *chunk.leaf();
-        }
-        Decoder::begin(self.shape, &known, self.halves.each_mut().map(|half| &mut **half))
     }
 
     /// Begins to encode the next originals. That is of use only if [`finish`](Self::finish) is given all the originals.
@@ -177,15 +177,13 @@ impl Rebuilder {
         let (commitment, layout) = (self.commitment, self.commitment.layout());
         *checked = choose(&commitment, std::mem::take(checked))?;
         let k = layout.k() as usize;
+        if checked[k - 1].index() >= layout.k() {
+            self.begin_decoding(checked);
+        }
         match self.progress {
-            Progress::Encoding(done) if checked[k - 1].index() < layout.k() => {
+            Progress::Encoding(done) => {
                 self.add_originals(&checked[done..]);
                 self.shape.end_encoding(&mut self.halves[1], &mut self.leaves[k..]);
-            }
-            Progress::Encoding(_) => {
-                let decoder = self.decoder(checked);
-                let parity = &checked[checked.partition_point(|it| it.index() < layout.k())..];
-                end_decoding(&decoder, parity, &[], &mut self.halves, &mut self.leaves);
             }
             Progress::Decoding(decoder, parity) => {
                 end_decoding(&decoder, &parity, checked, &mut self.halves, &mut self.leaves);

@@ -27,7 +27,7 @@ use bytemuck::cast;
 use super::{
     field::{self, Element},
     kernel::{self, Column, Kernel, Known, Missing, Rows, Term, Way},
-    registers::{butterflies, in_registers},
+    registers::{butterflies, each, in_registers},
 };
 
 /// So many columns of each part go through every level of a transform while in the nearest cache.
@@ -171,13 +171,16 @@ impl Avx2 {
     fn gather(&self, work: &mut [Column], terms: &[Known], columns: Range<usize>) {
         let conversion = ByteMap::new(*self.conversion);
         kernel::read(work, terms, columns, |to, from, factor| {
-            let (pairs, converted) =
-                (to.iter_mut().zip(from), |it: &Column| conversion.convert(cast(*it)));
             if factor == 1 {
-                return pairs.for_each(|(to, from)| *to = cast(converted(from)));
+                for (to, from) in to.iter_mut().zip(from) {
+                    *to = cast(conversion.convert(cast(*from)));
+                }
+                return;
             }
             let multiplier = self.multiplier(factor);
-            pairs.for_each(|(to, from)| *to = cast(multiplier.times::<false>(converted(from))));
+            for (to, from) in to.iter_mut().zip(from) {
+                *to = cast(multiplier.times::<false>(conversion.convert(cast(*from))));
+            }
         });
     }
 
@@ -263,8 +266,7 @@ impl Kernel for Avx2 {
     }
 
     fn transform_between(&self, rows: Rows, way: Way, coset: usize) {
-        let parts = if let Way::Forward(parts) = way { parts } else { 8 };
-        if parts * coset >= 256 {
+        if way.parts() * coset >= 256 {
             return kernel::transform_between(self, rows, way, coset);
         }
         // SAFETY: as in `fft`.
@@ -282,12 +284,12 @@ impl Kernel for Avx2 {
 
     fn encode(&self, work: &mut [Column], len: usize) {
         // SAFETY: as in `fft`.
-        unsafe { self.encode_parts(work, len) }
+        unsafe { self.encode_any(work, len) }
     }
 
     fn decode(&self, halves: [&mut [Column]; 2], len: usize) {
         // SAFETY: as in `fft`.
-        unsafe { self.decode_parts(halves, len) }
+        unsafe { self.decode_any(halves, len) }
     }
 
     fn add(&self, sums: &mut [Column], columns: &[Column]) {

@@ -126,11 +126,7 @@ impl Decoder {
         this.combine(&mut slots);
         let bands = slots.into_iter().map(|slot| slot.owner);
         shape.for_each(bands.filter(|band| !this.waits(band)).collect(), |kernel, mut band| {
-            if band.has_missing() {
-                this.shear(kernel, band.rows);
-                this.evaluate(kernel, band.first_point, band.known, band.rows);
-            }
-            band.copy_known(shape.width);
+            this.third_pass(kernel, &mut band);
         });
         this
     }
@@ -146,9 +142,7 @@ impl Decoder {
         assert_eq!(known.iter().flatten().count(), shape.k, "exactly half of the chunks are known");
         let bands = Vec::from_iter(self.bands(known, halves));
         let correction = self.correction(&bands);
-        let correction = correction.as_ref().map(|(area, len)| &area.as_chunks().0[..*len]);
-        let len = shape.band_chunks * shape.width;
-        let span = correction.map_or(1, |it| it.len() / len);
+        let span = correction.as_ref().map_or(1, |it| it.bands);
 
         let leaves = leaves.chunks_mut(shape.k).flat_map(|half| half.chunks_mut(shape.band_chunks));
         let mut cosets = Vec::<Vec<(Band, &mut [Hash])>>::new();
@@ -159,30 +153,29 @@ impl Decoder {
             cosets.last_mut().expect("a half begins a coset").push((band, leaves));
         }
         let (areas, originals) = (Mutex::new(Vec::new()), Mutex::new(Vec::new()));
-        shape.for_each(cosets, |kernel, bands| {
-            let mut area =
-                lock(&areas).pop().unwrap_or_else(|| Buffer::work_area(span * len * COLUMN_BYTES));
-            let terms = &mut area.as_chunks_mut().0[..span * len];
-            if let Some(correction) = correction {
-                self.spread(
-                    kernel,
-                    correction,
-                    Vec::from_iter(bands.iter().map(|it| &it.0)),
-                    terms,
-                );
+        shape.for_each(cosets, |kernel, coset| {
+            let (mut bands, leaves): (Vec<_>, Vec<_>) = coset.into_iter().unzip();
+            let is_parity = bands[0].first_index >= shape.k;
+            match &correction {
+                Some(it) if is_parity => it.add_to_coefficients(kernel, &mut bands),
+                Some(it) => self.correct_values(kernel, it, &mut bands, &areas),
+                None => {}
             }
-            for ((mut band, leaves), term) in bands.into_iter().zip(terms.chunks_mut(len)) {
-                self.finish(kernel, &mut band, correction.map(|_| term));
-                let (waits, rows) = (self.waits(&band), band.rows.chunks_exact(shape.width));
-                let rows = rows.map(<[_]>::as_flattened).zip(leaves).zip(band.known);
-                let computed = rows.filter_map(|(row, known)| known.is_none().then_some(row));
-                match waits {
+            for (mut band, leaves) in bands.into_iter().zip(leaves) {
+                if self.waits(&band) {
+                    self.third_pass(kernel, &mut band);
+                }
+                let rows = band.rows.chunks_exact(shape.width).map(<[_]>::as_flattened);
+                let computed = rows
+                    .zip(leaves)
+                    .zip(band.known)
+                    .filter_map(|(it, known)| known.is_none().then_some(it));
+                match is_parity {
                     true => hash::fill_leaves(computed.collect()),
                     // A band has too few of these to hash them side by side.
                     false => lock(&originals).extend(computed),
                 }
             }
-            lock(&areas).push(area);
         });
         let mut originals =
             originals.into_inner().unwrap_or_else(PoisonError::into_inner).into_iter();
@@ -268,6 +261,14 @@ impl Decoder {
         kernel.add_derivative(second, first, self.shape.width);
     }
 
+    fn third_pass(&self, kernel: &dyn Kernel, band: &mut Band) {
+        if band.has_missing() {
+            self.shear(kernel, band.rows);
+            self.evaluate(kernel, band.first_point, band.known, band.rows);
+        }
+        band.copy_known(self.shape.width);
+    }
+
     /// Replaces a band's coefficients with its chunks that are not `known`. The other rows are spoilt.
     fn evaluate(
         &self,
@@ -287,8 +288,8 @@ impl Decoder {
         .run(rows, self.points(first_point));
     }
 
-    /// The correction's coefficients, if any chunk is late. They are so many columns of the buffer, which make whole bands.
-    fn correction(&self, bands: &[Band]) -> Option<(Buffer, usize)> {
+    /// The correction, if any chunk is late.
+    fn correction(&self, bands: &[Band]) -> Option<Correction> {
         let (shape, width) = (self.shape, self.shape.width);
         let points =
             bands.iter().flat_map(|band| self.late(band).map(|it| band.first_point + it.0));
@@ -309,14 +310,11 @@ impl Decoder {
             self.weigh(kernel, &weights, band, rows)
         });
         rows[count * width..].fill([0; _]);
-        correction::interpolate(
-            &*(shape.kernel)(),
-            &points,
-            &mut rows[..count * width],
-            spare,
-            width,
-        );
-        Some((area, len))
+        let kernel = (shape.kernel)();
+        correction::interpolate(&*kernel, &points, &mut rows[..count * width], spare, width);
+        spare.copy_from_slice(rows);
+        spare.chunks_mut(shape.band_chunks * width).for_each(|band| self.shear(&*kernel, band));
+        Some(Correction { area, shape, bands: len / width / shape.band_chunks })
     }
 
     /// Fills `rows` with the correction's values at a band's late chunks, divided by their `weights`.
@@ -342,46 +340,69 @@ impl Decoder {
         }
     }
 
-    /// Does the upper levels of the correction's evaluation. It leaves in `terms` the coefficients for those of
-    /// these `bands`, which begin a coset of its size, that have missing chunks.
-    fn spread(
+    /// Corrects the provisional chunks in `bands`, which begin a coset of the correction's size. `areas` are work areas.
+    fn correct_values(
         &self,
         kernel: &dyn Kernel,
-        correction: &[Column],
-        bands: Vec<&Band>,
-        terms: &mut [Column],
+        correction: &Correction,
+        bands: &mut [Band],
+        areas: &Mutex<Vec<Buffer>>,
     ) {
-        let (len, mut rows) = (bands[0].rows.len(), Rows::default());
-        let parts = correction.len() / len;
-        rows.from.iter_mut().zip(correction.chunks(len)).for_each(|(row, it)| *row = it);
-        for ((row, term), band) in rows.to.iter_mut().zip(terms.chunks_mut(len)).zip(&bands) {
-            if band.has_missing() {
-                *row = term;
+        let (width, len) = (self.shape.width, bands[0].rows.len());
+        let mut area = lock(areas)
+            .pop()
+            .unwrap_or_else(|| Buffer::work_area(correction.bands * len * COLUMN_BYTES));
+        let terms = area.as_chunks_mut().0.chunks_mut(len).zip(&*bands);
+        let to = terms.map(|(term, band)| if band.has_missing() { term } else { &mut [] });
+        correction.spread(kernel, false, bands[0].first_point, to);
+        for (band, term) in bands.iter_mut().zip(area.as_chunks_mut().0.chunks_mut(len)) {
+            self.evaluate(kernel, band.first_point, band.known, term);
+            let rows = band.rows.chunks_mut(width).zip(term.chunks(width)).zip(band.known);
+            for ((row, term), _) in rows.filter(|(_, known)| known.is_none()) {
+                kernel.add(row, term);
+            }
+            for (row, chunk) in Vec::from_iter(self.late(band)) {
+                band.rows[row * width..][..width].as_flattened_mut().copy_from_slice(chunk);
             }
         }
-        if bands.iter().any(|band| band.has_missing()) {
-            let coset = bands[0].first_point / self.shape.band_chunks / parts;
-            kernel.transform_between(rows, Way::Forward(parts), coset);
-        }
+        lock(areas).push(area);
+    }
+}
+
+/// The coefficients of the correction, in so many bands, and then the same bands [sheared](Decoder::shear).
+struct Correction {
+    area: Buffer,
+    shape: Shape,
+    bands: usize,
+}
+
+impl Correction {
+    /// Adds it to the sheared coefficients in those of `bands` that have missing chunks. They begin a coset of its size.
+    fn add_to_coefficients(&self, kernel: &dyn Kernel, bands: &mut [Band]) {
+        let first_point = bands[0].first_point;
+        let to =
+            bands.iter_mut().map(|band| if band.has_missing() { &mut *band.rows } else { &mut [] });
+        self.spread(kernel, true, first_point, to);
     }
 
-    /// What is left of a band's third pass. `correction` has its coefficients on this band, if any chunk is missing there.
-    fn finish(&self, kernel: &dyn Kernel, band: &mut Band, correction: Option<&mut [Column]>) {
-        let (width, correction) = (self.shape.width, correction.filter(|_| band.has_missing()));
-        if self.waits(band) {
-            self.shear(kernel, band.rows);
-            correction.inspect(|correction| kernel.add(band.rows, correction));
-            self.evaluate(kernel, band.first_point, band.known, band.rows);
-            return band.copy_known(width);
-        }
-        if let Some(correction) = correction {
-            self.evaluate(kernel, band.first_point, band.known, correction);
-            let rows = band.rows.chunks_mut(width).zip(correction.chunks(width)).zip(band.known);
-            rows.filter(|(_, known)| known.is_none())
-                .for_each(|((row, term), _)| kernel.add(row, term));
-        }
-        for (row, chunk) in Vec::from_iter(self.late(band)) {
-            band.rows[row * width..][..width].as_flattened_mut().copy_from_slice(chunk);
+    /// Does the upper levels of its evaluation, for the bands from `first_point` on. If `is_added`, their sheared
+    /// coefficients are added to those in `to`. Otherwise their plain ones are written there.
+    fn spread<'a>(
+        &'a self,
+        kernel: &dyn Kernel,
+        is_added: bool,
+        first_point: usize,
+        to: impl Iterator<Item = &'a mut [Column]>,
+    ) {
+        let Self { shape, bands, .. } = *self;
+        let (mut rows, from) =
+            (Rows::default(), self.area.as_chunks().0.chunks(shape.band_chunks * shape.width));
+        let from = from.skip(if is_added { bands } else { 0 }).take(bands);
+        rows.from.iter_mut().zip(from).for_each(|(row, it)| *row = it);
+        rows.to.iter_mut().zip(to).for_each(|(row, it)| *row = it);
+        if rows.to.iter().any(|row| !row.is_empty()) {
+            let way = if is_added { Way::Adding(bands) } else { Way::Forward(bands) };
+            kernel.transform_between(rows, way, first_point / shape.band_chunks / bands);
         }
     }
 }

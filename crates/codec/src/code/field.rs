@@ -29,14 +29,28 @@ pub(super) fn multiply(a: Element, b: Element) -> Element {
     if a == 0 || b == 0 { 0 } else { exp(add(log(a), log(b))) }
 }
 
-/// For each point of `at`, the product of its differences from all of `points`.
+/// For each point of `at`, the product of its differences from all of `points`. The length of `at` is a power of
+/// two, which divides its start.
 pub(super) fn products(points: &[usize], at: Range<usize>) -> Vec<Element> {
+    const RUN: usize = 16;
     let logs = &get_exp_log().log;
-    let mut products = Vec::from_iter(at.clone().map(|z| {
-        let sum: u32 =
-            points.iter().map(|x| u32::from(logs[usize::from((x ^ z) as Element)])).sum();
-        exp(add(sum as Log, (sum >> GF_BITS) as Log))
-    }));
+    let product = |sum: u32| exp(add(sum as Log, (sum >> GF_BITS) as Log));
+    let mut products = Vec::with_capacity(at.len());
+    if points.len().min(at.len()) < 2 * RUN {
+        let sum = |z| points.iter().map(|x| u32::from(logs[x ^ z])).sum();
+        products.extend(at.clone().map(sum).map(product));
+    } else {
+        // The differences from a run of points are a run too, in an order that depends only on the lowest bits. So whole
+        // runs of logarithms are added, which the compiler vectorises.
+        for start in at.clone().step_by(RUN) {
+            let mut sums = [[0u32; RUN]; RUN];
+            for x in points {
+                let run = &logs.as_chunks::<RUN>().0[(x ^ start) / RUN];
+                sums[x % RUN].iter_mut().zip(run).for_each(|(sum, &log)| *sum += u32::from(log));
+            }
+            products.extend((0..RUN).map(|z| product((0..RUN).map(|x| sums[x][x ^ z]).sum())));
+        }
+    }
     points.iter().filter(|x| at.contains(x)).for_each(|x| products[x - at.start] = 0);
     products
 }

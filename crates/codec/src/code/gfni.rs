@@ -21,8 +21,8 @@ use bytemuck::cast;
 
 use super::{
     field::{self, Element},
-    kernel::{self, Column, Kernel, Known, Missing, Rows, Term, Way, cut},
-    registers::{butterflies, in_registers},
+    kernel::{self, Column, Kernel, Known, Missing, Rows, Term, Way},
+    registers::{butterflies, each, in_registers},
 };
 
 /// Four 8 x 8 matrices: low byte to low, high to high, high to low, and low to high.
@@ -64,9 +64,22 @@ impl Gfni {
         coset: usize,
     ) {
         let multipliers = self.multipliers::<PARTS>(coset);
-        for_each_column(work, |rows: &mut [_; PARTS]| {
-            butterflies!(rows, PARTS, multipliers, inverse: INVERSE, first: false, Multiplier::times, _mm512_xor_si512);
-        });
+        let len = work.len() / PARTS;
+        let rows = Self::rows::<PARTS>(work, len);
+        for at in 0..len {
+            let mut values: [__m512i; 8] = bytemuck::Zeroable::zeroed();
+            each!(row, {
+                if row < PARTS {
+                    values[row] = cast(rows[row][at])
+                }
+            });
+            butterflies!(values, PARTS, PARTS, multipliers, inverse: INVERSE, first: false, Multiplier::times, _mm512_xor_si512);
+            each!(row, {
+                if row < PARTS {
+                    rows[row][at] = cast(values[row])
+                }
+            });
+        }
     }
 
     in_registers!("avx512f,avx512bw,gfni", __m512i, multiplier -> Multiplier, Multiplier::times, _mm512_xor_si512);
@@ -181,12 +194,12 @@ impl Kernel for Gfni {
 
     fn encode(&self, work: &mut [Column], len: usize) {
         // SAFETY: as in `fft`.
-        unsafe { self.encode_parts(work, len) }
+        unsafe { self.encode_any(work, len) }
     }
 
     fn decode(&self, halves: [&mut [Column]; 2], len: usize) {
         // SAFETY: as in `fft`.
-        unsafe { self.decode_parts(halves, len) }
+        unsafe { self.decode_any(halves, len) }
     }
 
     fn add(&self, sums: &mut [Column], columns: &[Column]) {
@@ -207,26 +220,6 @@ impl Kernel for Gfni {
     fn differentiate(&self, work: &mut [Column], width: usize) {
         // SAFETY: as in `fft`.
         unsafe { Self::derive(work, width) }
-    }
-}
-
-/// Cuts `work` into equal parts, and lets `change` have the same column of each.
-#[inline(always)]
-fn for_each_column<const PARTS: usize>(
-    work: &mut [Column],
-    change: impl Fn(&mut [__m512i; PARTS]),
-) {
-    let len = work.len() / PARTS;
-    let mut parts = cut::<PARTS>(work);
-    for column in 0..len {
-        let mut rows = [cast([0u64; 8]); PARTS];
-        for (row, part) in rows.iter_mut().zip(&parts) {
-            *row = cast(part[column]);
-        }
-        change(&mut rows);
-        for (row, part) in rows.iter().zip(&mut parts) {
-            part[column] = cast(*row);
-        }
     }
 }
 

@@ -52,6 +52,17 @@ pub(super) enum Way {
     Inverse,
     /// An [`fft`](Kernel::fft) of the first so many rows.
     Forward(usize),
+    /// An [`fft`](Kernel::fft) of the first so many rows, whose results are added to the rows that take them.
+    Adding(usize),
+}
+
+impl Way {
+    pub(super) fn parts(self) -> usize {
+        match self {
+            Self::Inverse => MAX_PARTS,
+            Self::Forward(parts) | Self::Adding(parts) => parts,
+        }
+    }
 }
 
 /// Makes a kernel. Each task has its own.
@@ -197,7 +208,7 @@ pub(super) fn transform_between(
     coset: usize,
 ) {
     let (len, Rows { from, mut to, .. }) = (rows.len(), rows);
-    let parts = if let Way::Forward(parts) = way { parts } else { MAX_PARTS };
+    let parts = way.parts();
     let mut area = vec![[0; _]; parts * ZEROS.len().min(len)];
     for columns in (0..len).step_by(ZEROS.len()).map(|start| start..len.min(start + ZEROS.len())) {
         let work = &mut area[..parts * columns.len()];
@@ -206,10 +217,13 @@ pub(super) fn transform_between(
         }
         match way {
             Way::Inverse => kernel.ifft(work, parts, coset),
-            Way::Forward(_) => kernel.fft(work, parts, coset),
+            Way::Forward(_) | Way::Adding(_) => kernel.fft(work, parts, coset),
         }
         for (row, to) in work.chunks(columns.len()).zip(&mut to).filter(|(_, to)| !to.is_empty()) {
-            to[columns.clone()].copy_from_slice(row);
+            match way {
+                Way::Adding(_) => kernel.add(&mut to[columns.clone()], row),
+                Way::Inverse | Way::Forward(_) => to[columns.clone()].copy_from_slice(row),
+            }
         }
     }
 }

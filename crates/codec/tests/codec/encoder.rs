@@ -92,7 +92,7 @@ fn an_early_rebuild_takes_only_its_own_blocks_originals() {
         }
         rebuilder.add_originals(&chunks(&own, 0..run));
         rebuilder.add_originals(&chunks(&own, run..2 * run * (k / run)));
-        rebuilder.begin_decoding(chunks(&other, 0..k));
+        rebuilder.begin_decoding(&chunks(&other, 0..k));
         rebuilder
     };
     for mut wrong in [chunks(&other, 0..k), chunks(&own, 0..k - 1)] {
@@ -126,7 +126,7 @@ fn a_decoding_that_begins_early_gives_the_verdict_of_one_that_does_not() {
                 [&good, &bad].into_iter().flat_map(|it| [(it, nth), (it, (nth + 1) % orders.len())])
             {
                 let mut rebuilder = Rebuilder::new(sent.commitment());
-                pool.install(|| rebuilder.begin_decoding(receive(sent, &order[..early]).chunks));
+                pool.install(|| rebuilder.begin_decoding(&receive(sent, &order[..early]).chunks));
                 let pieces = receive(sent, &orders[last]);
                 let verdicts = pool.install(|| {
                     [

@@ -29,8 +29,8 @@ const STALL: Duration = Duration::from_secs(1);
 const MIN_CHUNKS_PER_LATE: usize = 10;
 /// A decoding is begun only if one part in so many of it can be done before the last chunk.
 const MIN_PART_HIDDEN: f64 = 3.0;
-/// A decoding gets this many times as long as it is thought to take. Chunks are seen a tick late.
-const MARGIN: f64 = 1.25;
+/// What the late chunks cost is rounded up to a power of two. Waiting for a decoding's last tenth is cheaper than doubling that.
+const HIDDEN_SHARE: f64 = 0.9;
 /// The seconds that an early decoding takes for each byte, until one has been timed: a core with AVX2.
 const FIRST_PACE: f64 = 1.5e-9;
 
@@ -91,6 +91,8 @@ struct Watched {
     first: Option<(Instant, usize)>,
     /// Likewise for its latest.
     latest: Option<(Instant, usize)>,
+    /// How many chunks came in the last turn that had any. The next turn may bring as many.
+    batch: usize,
     done: Done,
     /// No memory is taken before the first step.
     early: Option<Early>,
@@ -111,7 +113,9 @@ enum Step {
 
 impl Watched {
     fn note(&mut self, now: Instant, count: usize) {
-        if count > self.latest.map_or(0, |(_, count)| count) {
+        let known = self.latest.map_or(0, |(_, count)| count);
+        if count > known {
+            self.batch = count - known;
             self.first.get_or_insert((now, count));
             self.latest = Some((now, count));
         }
@@ -145,10 +149,8 @@ impl Watched {
         }
         let rate = (count - first) as f64 / (at - first_at).as_secs_f64();
         let meanwhile = rate * pace.get() * layout.block_bytes() as f64;
-        // What the late chunks cost is rounded up to a power of two.
-        if left
-            > ((MARGIN * meanwhile) as usize).min(most).next_power_of_two().min(1 << most.ilog2())
-        {
+        let hidden = (HIDDEN_SHARE * meanwhile) as usize + self.batch;
+        if left > hidden.min(most).next_power_of_two().min(1 << most.ilog2()) {
             return None;
         }
         self.done = Done::All;
@@ -217,6 +219,7 @@ impl EarlyRebuilds {
                 commitment,
                 first: None,
                 latest: None,
+                batch: 0,
                 done,
                 early: None,
             });
@@ -254,7 +257,7 @@ impl EarlyRebuilds {
                 early.step(commitment, |rebuilder| match step {
                     Step::Encode(chunks) => rebuilder.add_originals(&chunks),
                     Step::Decode(chunks) => {
-                        rebuilder.begin_decoding(chunks);
+                        rebuilder.begin_decoding(&chunks);
                         pace.learn(
                             queued_at.elapsed().as_secs_f64()
                                 / commitment.layout().block_bytes() as f64,
