@@ -310,10 +310,20 @@ impl Decoder {
             self.weigh(kernel, &weights, band, rows)
         });
         rows[count * width..].fill([0; _]);
-        let kernel = (shape.kernel)();
-        correction::interpolate(&*kernel, &points, &mut rows[..count * width], spare, width);
-        spare.copy_from_slice(rows);
-        spare.chunks_mut(shape.band_chunks * width).for_each(|band| self.shear(&*kernel, band));
+        correction::interpolate(
+            &shape,
+            &points,
+            &mut rows[..count * width],
+            &mut spare[..count * width],
+        );
+        let band = shape.band_chunks * width;
+        shape.for_each(
+            spare.chunks_mut(band).zip(rows.chunks(band)).collect(),
+            |kernel, (sheared, plain)| {
+                sheared.copy_from_slice(plain);
+                self.shear(kernel, sheared);
+            },
+        );
         Some(Correction { area, shape, bands: len / width / shape.band_chunks })
     }
 

@@ -8,60 +8,78 @@
 use super::{
     field::{self, Element},
     kernel::{Column, Kernel},
+    shape::Shape,
     transform::{evaluate_in_place, interpolate_in_place},
 };
 
-/// Takes `w(x)` for each of `points` in the first of `rows`, which have `width` columns, and are a power of two in
-/// number. It leaves the polynomial's coefficients there. `spare` is as long as `rows`.
+/// Fewer rows than this are not worth handing to another thread.
+const MIN_TASK_ROWS: usize = 64;
+
+/// Takes `w(x)` for each of `points` in the first of `rows`, which are a power of two in number. It leaves the
+/// polynomial's coefficients there. `spare` is as long as `rows`.
 pub(super) fn interpolate(
-    kernel: &dyn Kernel,
+    shape: &Shape,
     points: &[usize],
     rows: &mut [Column],
     spare: &mut [Column],
-    width: usize,
 ) {
-    rows[points.len() * width..].fill([0; _]);
-    join(kernel, points, rows, spare, width);
-    interpolate_in_place(kernel, rows, 0..rows.len() / width);
+    let kernel = &*(shape.kernel)();
+    rows[points.len() * shape.width..].fill([0; _]);
+    join(shape, kernel, points, rows, spare);
+    interpolate_in_place(kernel, rows, 0..rows.len() / shape.width);
+}
+
+/// Does `work` on both `parts`, which have so many `rows` each.
+fn both<P: Send, R: Send>(
+    shape: &Shape,
+    kernel: &dyn Kernel,
+    rows: usize,
+    parts: [P; 2],
+    work: impl Fn(&dyn Kernel, P) -> R + Sync,
+) -> [R; 2] {
+    if rows < MIN_TASK_ROWS || shape.is_serial() {
+        return parts.map(|part| work(kernel, part));
+    }
+    let [first, second] = parts.map(|part| || work(&*(shape.kernel)(), part));
+    rayon::join(first, second).into()
 }
 
 /// Leaves in `rows` the sum over `points` at `0..n`, for `n` rows. It gives the points' product at the same places.
 fn join(
+    shape: &Shape,
     kernel: &dyn Kernel,
     points: &[usize],
     rows: &mut [Column],
     spare: &mut [Column],
-    width: usize,
 ) -> Vec<Element> {
-    let count = rows.len() / width;
+    let (width, count) = (shape.width, rows.len() / shape.width);
     if count == 1 || points.is_empty() {
         return field::products(points, 0..count);
     }
     let (half, len) = (count / 2, rows.len() / 2);
     let sets = points.split_at(half.min(points.len()));
-    let (first, second) = rows.split_at_mut(len);
+    let ((first, second), (further_first, further_second)) =
+        (rows.split_at_mut(len), spare.split_at_mut(len));
+    let parts =
+        [(sets.0, &mut *first, &mut *further_first), (sets.1, &mut *second, &mut *further_second)];
     let [of_first, of_second] =
-        [(sets.0, &mut *first), (sets.1, &mut *second)].map(|(points, rows)| {
-            let mut products = join(kernel, points, rows, spare, width);
+        both(shape, kernel, half, parts, |kernel, (points, rows, further)| {
+            let mut products = join(shape, kernel, points, rows, further);
             products.extend(field::products(points, half..count));
+            further.copy_from_slice(rows);
+            if !points.is_empty() {
+                interpolate_in_place(kernel, further, 0..half);
+                evaluate_in_place(kernel, further, half..count);
+            }
             products
         });
 
-    let (further_first, further_second) = spare[..2 * len].split_at_mut(len);
-    for (further, rows) in [(&mut *further_first, &*first), (&mut *further_second, &*second)] {
-        further.copy_from_slice(rows);
-        interpolate_in_place(kernel, further, 0..half);
-        evaluate_in_place(kernel, further, half..count);
-    }
-    for (at, (a, b)) in first.chunks_mut(width).zip(second.chunks_mut(width)).enumerate() {
-        kernel.mix(a, of_second[at], b, of_first[at]);
-        b.copy_from_slice(&further_first[at * width..][..width]);
-        kernel.mix(
-            b,
-            of_second[half + at],
-            &further_second[at * width..][..width],
-            of_first[half + at],
-        );
-    }
+    let parts = [(0, first, &*second), (half, &mut *further_first, &*further_second)];
+    both(shape, kernel, half, parts, |kernel, (start, sums, others)| {
+        for (at, (sum, other)) in (start..).zip(sums.chunks_mut(width).zip(others.chunks(width))) {
+            kernel.mix(sum, of_second[at], other, of_first[at]);
+        }
+    });
+    second.copy_from_slice(further_first);
     of_first.into_iter().zip(of_second).map(|(a, b)| field::multiply(a, b)).collect()
 }

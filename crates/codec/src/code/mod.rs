@@ -124,10 +124,16 @@ mod tests {
             .into_iter()
             .enumerate()
         {
-            let chunk_bytes = [3, 1][usize::from(k > 2000)] * COLUMN_BYTES;
+            // Only a block of over 2 MiB is shared among threads.
+            let columns = match k {
+                5000 => 7,
+                2000.. => 1,
+                _ => 3,
+            };
+            let chunk_bytes = columns * COLUMN_BYTES;
             let codeword = reference_codeword(&mut rng, k, chunk_bytes);
             let most = Decoder::max_late(&Shape::new(k, chunk_bytes)).min(k);
-            let pool = rayon::ThreadPoolBuilder::new().num_threads(1 + nth % 3).build().unwrap();
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(3 - nth % 3).build().unwrap();
             let mut disorders = [1, k / 10, k, 20 * k].into_iter().cycle().skip(nth);
             for late in [1, 2, most / 8 + 1, most / 4 + 1, rng.random_range(3..most), most] {
                 let (mut order, disorder) = (Vec::from_iter(0..2 * k), disorders.next().unwrap());

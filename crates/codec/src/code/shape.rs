@@ -62,7 +62,7 @@ impl Shape {
         memory.as_chunks_mut().0.chunks_exact_mut(self.band_chunks * self.width).take(self.bands())
     }
 
-    fn is_serial(&self) -> bool {
+    pub(super) fn is_serial(&self) -> bool {
         self.k * self.width * COLUMN_BYTES <= MAX_SERIAL_BYTES || rayon::current_num_threads() == 1
     }
 

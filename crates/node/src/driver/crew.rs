@@ -64,13 +64,9 @@ impl Crew {
         began_at.map_or(Duration::ZERO, |at| at.elapsed())
     }
 
-    pub fn has_room(&self) -> bool {
-        self.jobs.load(Ordering::Relaxed) < self.max_jobs
-    }
-
     /// Queues a job, unless the queue is full.
     pub fn spawn(&self, job: impl FnOnce() + Send + 'static) -> bool {
-        if !self.has_room() {
+        if self.jobs.load(Ordering::Relaxed) >= self.max_jobs {
             return false;
         }
         self.jobs.fetch_add(1, Ordering::Relaxed);

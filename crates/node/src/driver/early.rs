@@ -4,18 +4,17 @@
 //! it must decode, and begins that when the rest of the chunks will take as long to come as its last early decoding took.
 //! Each chunk that is left adds to the work, so it begins no sooner, and not at all while blocks overlap.
 //!
-//! One thread does these *steps*. A step waits while that thread is busy, and the end of the rebuild does whatever the steps
-//! have not. Nothing depends on this but time. See journal/decoding-before-the-last-chunk.md.
+//! The coding pool does these *steps*, one at a time for each block, and the end of the rebuild does whatever they have not.
+//! Nothing depends on this but time. See journal/decoding-before-the-last-chunk.md.
 
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
+use rayon::ThreadPool;
 use swell_codec::{Chunk, Commitment, ENCODING_RUN, Rebuilder};
 use swell_protocol::BlockId;
 use swell_protocol::live::Live;
-
-use super::crew::Crew;
 
 /// A shorter block is rebuilt in a few milliseconds, of which an early start saves one at most.
 const MIN_EARLY_BYTES: u64 = 2 << 20;
@@ -29,8 +28,8 @@ const STALL: Duration = Duration::from_secs(1);
 const MIN_CHUNKS_PER_LATE: usize = 10;
 /// A decoding is begun only if one part in so many of it can be done before the last chunk.
 const MIN_PART_HIDDEN: f64 = 3.0;
-/// What the late chunks cost is rounded up to a power of two. Waiting for a decoding's last tenth is cheaper than doubling that.
-const HIDDEN_SHARE: f64 = 0.9;
+/// What the late chunks cost is rounded up to a power of two. Waiting for a decoding's last fifth is cheaper than doubling that.
+const HIDDEN_SHARE: f64 = 0.8;
 /// The seconds that an early decoding takes for each byte, until one has been timed: a core with AVX2.
 const FIRST_PACE: f64 = 1.5e-9;
 
@@ -91,7 +90,8 @@ struct Watched {
     first: Option<(Instant, usize)>,
     /// Likewise for its latest.
     latest: Option<(Instant, usize)>,
-    /// How many chunks came in the last turn that had any. The next turn may bring as many.
+    /// How many chunks came in the last turn that had any. The next may bring as many, so a step begins
+    /// half of that late.
     batch: usize,
     done: Done,
     /// No memory is taken before the first step.
@@ -149,7 +149,7 @@ impl Watched {
         }
         let rate = (count - first) as f64 / (at - first_at).as_secs_f64();
         let meanwhile = rate * pace.get() * layout.block_bytes() as f64;
-        let hidden = (HIDDEN_SHARE * meanwhile) as usize + self.batch;
+        let hidden = (HIDDEN_SHARE * meanwhile) as usize + self.batch / 2;
         if left > hidden.min(most).next_power_of_two().min(1 << most.ilog2()) {
             return None;
         }
@@ -164,6 +164,8 @@ impl Watched {
 }
 
 /// A rebuild that has begun. Its steps and its end share it.
+///
+/// No thread waits for a step. One of the pool could be waiting for itself, since it runs other jobs in the middle of one.
 #[derive(Clone)]
 pub struct Early(Arc<Shared>);
 
@@ -172,28 +174,56 @@ struct Shared {
     _permit: Arc<()>,
 }
 
+type End = Box<dyn FnOnce(Option<Rebuilder>) + Send>;
+
 enum Stage {
-    BeforeFirstStep,
-    Begun(Box<Rebuilder>),
-    Taken,
+    /// No step is running. Before the first, there is no rebuilder.
+    Resting(Option<Rebuilder>),
+    /// A step has the rebuilder, and gives it to the end if that is waiting.
+    Running(Option<End>),
+    Ended,
 }
 
 impl Early {
+    fn new(permits: &Arc<()>) -> Self {
+        Self(Arc::new(Shared { stage: Mutex::new(Stage::Resting(None)), _permit: permits.clone() }))
+    }
+
+    /// True while a step is queued or running, since that holds a clone.
+    fn is_busy(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
+
     fn step(&self, commitment: Commitment, work: impl FnOnce(&mut Rebuilder)) {
         let mut stage = lock(&self.0.stage);
-        if let Stage::BeforeFirstStep = *stage {
-            *stage = Stage::Begun(Box::new(Rebuilder::new(commitment)));
-        }
-        if let Stage::Begun(rebuilder) = &mut *stage {
-            work(rebuilder);
+        let Stage::Resting(rebuilder) = &mut *stage else { return };
+        let rebuilder = rebuilder.take();
+        *stage = Stage::Running(None);
+        drop(stage);
+
+        let mut rebuilder = rebuilder.unwrap_or_else(|| Rebuilder::new(commitment));
+        work(&mut rebuilder);
+
+        let mut stage = lock(&self.0.stage);
+        match std::mem::replace(&mut *stage, Stage::Ended) {
+            Stage::Running(Some(end)) => {
+                drop(stage);
+                end(Some(rebuilder));
+            }
+            _ => *stage = Stage::Resting(Some(rebuilder)),
         }
     }
 
-    /// The work so far. It waits for a step that is running, and cancels one that is not.
-    pub fn take(&self) -> Option<Rebuilder> {
-        match std::mem::replace(&mut *lock(&self.0.stage), Stage::Taken) {
-            Stage::Begun(rebuilder) => Some(*rebuilder),
-            Stage::BeforeFirstStep | Stage::Taken => None,
+    /// Gives `end` the work so far: at once, or when the step that is running is over. One that is only queued is cancelled.
+    pub fn end(&self, end: impl FnOnce(Option<Rebuilder>) + Send + 'static) {
+        let mut stage = lock(&self.0.stage);
+        match std::mem::replace(&mut *stage, Stage::Ended) {
+            Stage::Running(_) => *stage = Stage::Running(Some(Box::new(end))),
+            Stage::Resting(rebuilder) => {
+                drop(stage);
+                end(rebuilder);
+            }
+            Stage::Ended => {}
         }
     }
 }
@@ -226,17 +256,19 @@ impl EarlyRebuilds {
         }
     }
 
-    /// Gives `crew`, which has one thread, a step if one is due. It returns the rebuilds that are of no more use.
-    pub fn advance(&mut self, now: Instant, crew: &Crew, arrivals: &impl Arrivals) -> Vec<Early> {
+    /// Gives `pool` the steps that are due.
+    pub fn advance(&mut self, now: Instant, pool: &ThreadPool, arrivals: &impl Arrivals) {
         let ended = self.blocks.extract_if(.., |it| {
             arrivals.chunks(it.block).map(|chunks| it.note(now, chunks.len())).is_none()
         });
-        let ended = ended.filter_map(|it| it.early).collect();
+        for early in ended.filter_map(|it| it.early) {
+            // Giving its memory back may take a while.
+            pool.spawn_fifo(move || early.end(drop));
+        }
         let is_alone = self.blocks.iter().filter(|it| it.is_moving(now)).count() == 1;
         for watched in &mut self.blocks {
-            if !crew.has_room()
-                || (watched.early.is_none() && Arc::strong_count(&self.permits) > MAX_BEGUN)
-            {
+            let has_no_permit = || Arc::strong_count(&self.permits) > MAX_BEGUN;
+            if watched.early.as_ref().map_or_else(has_no_permit, Early::is_busy) {
                 continue;
             }
             let step = match arrivals.expects_originals(watched.block) {
@@ -245,15 +277,10 @@ impl EarlyRebuilds {
                 _ => None,
             };
             let Some(step) = step else { continue };
-            let early = watched.early.get_or_insert_with(|| {
-                Early(Arc::new(Shared {
-                    stage: Mutex::new(Stage::BeforeFirstStep),
-                    _permit: self.permits.clone(),
-                }))
-            });
+            let early = watched.early.get_or_insert_with(|| Early::new(&self.permits));
             let (early, commitment, pace) = (early.clone(), watched.commitment, self.pace.clone());
             let queued_at = Instant::now();
-            crew.spawn(move || {
+            pool.spawn_fifo(move || {
                 early.step(commitment, |rebuilder| match step {
                     Step::Encode(chunks) => rebuilder.add_originals(&chunks),
                     Step::Decode(chunks) => {
@@ -266,7 +293,6 @@ impl EarlyRebuilds {
                 });
             });
         }
-        ended
     }
 
     /// A block's early rebuild, if that has begun.

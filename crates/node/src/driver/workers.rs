@@ -57,13 +57,13 @@ struct Rebuild {
     block: BlockId,
     commitment: Commitment,
     chunks: Vec<Chunk>,
-    early: Option<Early>,
+    /// What has been done early, and what stands for its memory.
+    begun: Option<(Rebuilder, Early)>,
 }
 
 impl Rebuild {
     fn run(&mut self) -> Option<Verdict> {
-        let (block, early) = (self.block, self.early.take());
-        let begun = early.as_ref().and_then(Early::take);
+        let (block, (begun, _early)) = (self.block, self.begun.take().unzip());
         let verdict =
             begun.unwrap_or_else(|| Rebuilder::new(self.commitment)).finish(&mut self.chunks);
         verdict
@@ -89,6 +89,19 @@ impl Rebuilds {
         let block = queue.iter().position(|it| it.block.root == it.commitment.root());
         queue.remove(block.unwrap_or(0))
     }
+
+    /// Queues a rebuild, and gives the job that some thread must then run.
+    fn push(&self, rebuild: Rebuild, mailer: &Mailer) -> impl FnOnce() + Clone + Send + use<> {
+        self.queue().push_back(rebuild);
+        let (rebuilds, mailer) = (self.clone(), mailer.clone());
+        move || {
+            if let Some(mut rebuild) = rebuilds.take_next()
+                && let Some(verdict) = rebuild.run()
+            {
+                deliver(&mailer, rebuild.block, verdict, rebuild.chunks);
+            }
+        }
+    }
 }
 
 /// The coding for which memory is to be got ready.
@@ -101,8 +114,7 @@ pub struct Need {
 pub struct Workers {
     mailer: Mailer,
     coding: Arc<ThreadPool>,
-    /// It makes the [early](super::early) steps of rebuilds, and rebuilds the blocks that need one thread, while it
-    /// keeps up. A thread of the pool would spin after each.
+    /// It rebuilds the blocks that need one thread, while it keeps up. A thread of the pool would spin after each.
     rebuilder: Crew,
     /// True while the network thread has time to rebuild short blocks.
     pub is_network_idle: bool,
@@ -169,9 +181,7 @@ impl Workers {
 
     /// Goes on with the rebuilds that have begun before their last chunks.
     pub fn rebuild_early(&mut self, now: Instant, live: &Live) {
-        for ended in self.early.advance(now, &self.rebuilder, live) {
-            self.coding.spawn_fifo(move || drop(ended));
-        }
+        self.early.advance(now, &self.coding, live);
     }
 
     /// Rebuilds a short block on this thread, if one waits for that. It must follow the turn's sending: peers wait for
@@ -190,8 +200,7 @@ impl Workers {
         pieces: Pieces,
         is_awaited: impl Fn(BlockId) -> bool,
     ) {
-        let rebuild =
-            Rebuild { block, commitment, chunks: pieces.chunks, early: self.early.take(block) };
+        let mut rebuild = Rebuild { block, commitment, chunks: pieces.chunks, begun: None };
         let layout = commitment.layout();
         if self.is_network_idle && layout.block_bytes() <= SHORT_BYTES {
             return self.short.push_back(rebuild);
@@ -200,17 +209,17 @@ impl Workers {
         let before = queue.len();
         queue.retain(|earlier| earlier.block != block && is_awaited(earlier.block));
         self.dropped.rebuild += (before - queue.len()) as u64;
-        queue.push_back(rebuild);
         drop(queue);
 
-        let (rebuilds, mailer) = (self.rebuilds.clone(), self.mailer.clone());
-        let job = move || {
-            if let Some(mut rebuild) = rebuilds.take_next()
-                && let Some(verdict) = rebuild.run()
-            {
-                deliver(&mailer, rebuild.block, verdict, rebuild.chunks);
-            }
-        };
+        if let Some(early) = self.early.take(block) {
+            let (rebuilds, mailer, coding) =
+                (self.rebuilds.clone(), self.mailer.clone(), self.coding.clone());
+            return early.clone().end(move |rebuilder| {
+                rebuild.begun = rebuilder.map(|it| (it, early));
+                coding.spawn_fifo(rebuilds.push(rebuild, &mailer));
+            });
+        }
+        let job = self.rebuilds.push(rebuild, &self.mailer);
         if !(swell_codec::is_serial(&layout) && self.rebuilder.spawn(job.clone())) {
             self.coding.spawn_fifo(job);
         }

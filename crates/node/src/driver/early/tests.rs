@@ -1,8 +1,9 @@
-use std::sync::LazyLock;
+use std::sync::{LazyLock, mpsc};
 
 use swell_codec::{Encoded, Verdict};
 
 use super::*;
+use crate::driver::crew::pool;
 
 /// A tenth of its chunks are 284, so 256 may be late.
 static BLOCK: LazyLock<Encoded> = LazyLock::new(|| {
@@ -32,13 +33,19 @@ impl Arrivals for Net {
 
 struct Rig {
     early: EarlyRebuilds,
-    crew: Crew,
+    pool: ThreadPool,
     net: Net,
     now: Instant,
 }
 
 fn id(slot: u64) -> BlockId {
     BlockId::unsigned(slot, BLOCK.commitment().root())
+}
+
+fn end(early: &Early) -> mpsc::Receiver<Option<Rebuilder>> {
+    let (sender, receiver) = mpsc::channel();
+    early.end(move |rebuilder| _ = sender.send(rebuilder));
+    receiver
 }
 
 impl Rig {
@@ -48,17 +55,16 @@ impl Rig {
         let (net, mut early) =
             (Net { chunks: chunks.collect(), counts: Vec::new() }, EarlyRebuilds::new(2));
         (0..slots).for_each(|slot| early.watch(id(slot), BLOCK.commitment()));
-        Self { early, crew: Crew::new("test", 1, 0, 1).unwrap(), net, now: Instant::now() }
+        Self { early, pool: pool("test", 1, 0).unwrap(), net, now: Instant::now() }
     }
 
     /// Does all steps that are due with so many chunks of each slot, and gives the slots that have begun.
     fn advance(&mut self, counts: &[usize]) -> Vec<u64> {
         self.net.counts = counts.into();
-        for _ in 0..=counts.len() {
-            self.early.advance(self.now, &self.crew, &self.net);
-            while !self.crew.has_room() {
-                std::thread::yield_now();
-            }
+        for _ in 0..2 {
+            self.early.advance(self.now, &self.pool, &self.net);
+            // The pool's one thread does its jobs in order.
+            self.pool.install(|| ());
         }
         let begun = self.early.blocks.iter().filter(|it| it.early.is_some());
         begun.map(|it| it.block.slot).collect()
@@ -74,7 +80,7 @@ impl Rig {
     }
 
     fn assert_ends_well(&mut self, slot: u64) {
-        let rebuilder = self.early.take(id(slot)).unwrap().take().unwrap();
+        let rebuilder = end(&self.early.take(id(slot)).unwrap()).try_recv().unwrap().unwrap();
         let verdict = rebuilder.finish(&mut self.net.chunks);
         assert!(matches!(verdict, Ok(Verdict::Available(it)) if it.block() == BLOCK.block()));
     }
@@ -87,7 +93,7 @@ fn gap_for(chunks: u32) -> Duration {
 
 #[test]
 fn a_decoding_begins_as_late_as_will_hide_it() {
-    for (meanwhile, left) in [(20, 32), (90, 128), (600, 256)] {
+    for (meanwhile, left) in [(30, 32), (90, 128), (600, 256)] {
         let mut rig = Rig::new(1, 100);
         assert_eq!(rig.left_at_start(1, gap_for(meanwhile)), Some(left));
         rig.assert_ends_well(0);
@@ -136,18 +142,12 @@ fn originals_are_encoded_as_they_come_and_few_rebuilds_hold_memory() {
 }
 
 #[test]
-fn a_step_that_has_not_begun_does_not_hold_up_the_end() {
-    let mut rig = Rig::new(1, 0);
-    let (crew, (release, released)) =
-        (Crew::new("test", 1, 0, 2).unwrap(), std::sync::mpsc::channel::<()>());
-    crew.spawn(move || _ = released.recv());
-    rig.net.counts = vec![2000];
-    rig.early.advance(rig.now, &crew, &rig.net);
-    let early = rig.early.take(id(0)).unwrap();
-    assert!(early.take().is_none());
-    drop(release);
-    while Arc::strong_count(&early.0) > 1 {
-        std::thread::yield_now();
-    }
-    assert!(early.take().is_none());
+fn the_end_follows_a_step_that_is_running_and_cancels_one_that_is_queued() {
+    let (early, mut ended) = (Early::new(&Arc::default()), None);
+    early.step(BLOCK.commitment(), |_| assert!(ended.insert(end(&early)).try_recv().is_err()));
+    assert!(ended.unwrap().try_recv().unwrap().is_some());
+
+    let early = Early::new(&Arc::default());
+    assert!(end(&early).try_recv().unwrap().is_none());
+    early.step(BLOCK.commitment(), |_| unreachable!());
 }
