@@ -12,7 +12,7 @@ use nix::sys::{
 };
 use rand::{Rng, RngCore, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
-use swell_codec::{Chunk, Encoded, Pieces, Rebuilder, Verdict, encode, rebuild};
+use swell_codec::{Chunk, Encoded, Pieces, Rebuilding, Verdict, encode, rebuild};
 
 fn main() {
     let mut megabytes: Vec<f64> = std::env::args().filter_map(|arg| arg.parse().ok()).collect();
@@ -98,7 +98,7 @@ fn bench(len: usize) {
 fn bench_early(encoded: &Encoded, chunks: &[Chunk], late: usize) {
     let (len, early) = (encoded.block().len(), &chunks[..chunks.len() - late]);
     let begin = || {
-        let mut rebuilder = Rebuilder::new(encoded.commitment());
+        let mut rebuilder = Rebuilding::new(encoded.commitment());
         rebuilder.begin_decoding(early);
         rebuilder
     };

@@ -20,7 +20,7 @@ use crate::{
 
 /// How many chunks make a task, if so many are left. Waking the pool is dear, so tasks are long, until the last ones
 /// must end soon.
-fn task_chunks(left: usize) -> usize {
+pub(crate) fn task_chunks(left: usize) -> usize {
     (left / 3 / BAND_CHUNKS).clamp(3, 16) * BAND_CHUNKS
 }
 

@@ -51,6 +51,7 @@ mod loan;
 #[cfg(feature = "pinning")]
 mod pinned;
 mod rebuild;
+mod rebuilder;
 mod root;
 mod tree;
 
@@ -65,9 +66,10 @@ pub use evidence::{BadEvidence, Evidence};
 pub use hashed::Hashed;
 pub use layout::{Layout, MAX_BLOCK_BYTES, PACKET_CHUNK_BYTES, TooLarge};
 pub use rebuild::{
-    ENCODING_RUN, Rebuilder, TooFew, Verdict, is_serial, needs_preparing, prepare,
-    prepare_for_draft, rebuild, rebuild_from,
+    Rebuilding, TooFew, Verdict, is_serial, needs_preparing, prepare, prepare_for_draft, rebuild,
+    rebuild_from,
 };
+pub use rebuilder::Rebuilder;
 pub use root::{BadRoot, Root};
 
 /// The least data worth handing to another thread. Splitting a 2 MB block any finer saved a

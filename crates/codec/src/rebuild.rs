@@ -19,9 +19,6 @@ use crate::{
     hash::Hash,
 };
 
-/// A [`Rebuilder`] takes originals in multiples of this.
-pub const ENCODING_RUN: usize = BAND_CHUNKS;
-
 /// What any `k` chunks of a root show. Every choice of `k` chunks shows the same.
 #[derive(Clone, Debug)]
 pub enum Verdict {
@@ -80,13 +77,14 @@ pub fn rebuild(commitment: &Commitment, mut pieces: Pieces) -> Result<Verdict, T
 /// [`rebuild()`], which leaves the chunks that it used in `checked`. Freeing those takes a tenth as long
 /// as the rebuild, and the caller can do that once the verdict is on its way.
 pub fn rebuild_from(commitment: &Commitment, checked: &mut Vec<Chunk>) -> Result<Verdict, TooFew> {
-    Rebuilder::new(*commitment).finish(checked)
+    *checked = choose(commitment, std::mem::take(checked))?;
+    Ok(Rebuilding::new(*commitment).judge(checked))
 }
 
 /// A rebuild that begins while its chunks still arrive. Each call works on the current rayon pool.
 ///
 /// Whatever it is given beforehand, and in whatever order, its verdict is that of [`rebuild()`].
-pub struct Rebuilder {
+pub struct Rebuilding {
     commitment: Commitment,
     shape: Shape,
     halves: [Buffer; 2],
@@ -101,7 +99,7 @@ enum Progress {
     Decoding(Decoder, Vec<Chunk>),
 }
 
-impl Rebuilder {
+impl Rebuilding {
     /// It takes twice the block's memory at once.
     pub fn new(commitment: Commitment) -> Self {
         let layout = commitment.layout();
@@ -144,8 +142,8 @@ impl Rebuilder {
     }
 
     /// Begins to encode the next originals. That is of use only if [`finish`](Self::finish) is given all the originals.
-    /// It ignores them unless they follow the last in order, and end with a whole [run](ENCODING_RUN) or with the block.
-    pub fn add_originals(&mut self, chunks: &[Chunk]) {
+    /// It ignores them unless they follow the last in order, and end with a whole band or with the block.
+    pub(crate) fn add_originals(&mut self, chunks: &[Chunk]) {
         let (layout, root) = (self.commitment.layout(), self.commitment.root());
         let Progress::Encoding(first) = self.progress else { return };
         let (end, chunk_bytes) = (first + chunks.len(), layout.chunk_bytes());
@@ -153,7 +151,7 @@ impl Rebuilder {
             chunk.index() as usize == index && chunk.proof().root() == root
         };
         let k = layout.k() as usize;
-        if !((end == k || (end < k && end.is_multiple_of(ENCODING_RUN)))
+        if !((end == k || (end < k && end.is_multiple_of(BAND_CHUNKS)))
             && (first..).zip(chunks).all(fits))
         {
             return;
@@ -173,9 +171,14 @@ impl Rebuilder {
     }
 
     /// Does as [`rebuild_from`].
-    pub fn finish(mut self, checked: &mut Vec<Chunk>) -> Result<Verdict, TooFew> {
+    pub fn finish(self, checked: &mut Vec<Chunk>) -> Result<Verdict, TooFew> {
+        *checked = choose(&self.commitment, std::mem::take(checked))?;
+        Ok(self.judge(checked))
+    }
+
+    /// The verdict, from exactly `k` chunks in order.
+    fn judge(mut self, checked: &mut Vec<Chunk>) -> Verdict {
         let (commitment, layout) = (self.commitment, self.commitment.layout());
-        *checked = choose(&commitment, std::mem::take(checked))?;
         let k = layout.k() as usize;
         if checked[k - 1].index() >= layout.k() {
             self.begin_decoding(checked);
@@ -190,12 +193,12 @@ impl Rebuilder {
             }
         }
         let chunks = Chunks::of_halves(layout, self.halves);
-        Ok(match Encoded::verify(&commitment, chunks, self.leaves) {
+        match Encoded::verify(&commitment, chunks, self.leaves) {
             Some(encoded) => Verdict::Available(Arc::new(encoded)),
             None => {
                 Verdict::Invalid(Arc::new(Evidence::new(commitment, checked.drain(..).collect())))
             }
-        })
+        }
     }
 }
 

@@ -66,6 +66,7 @@ impl Gfni {
         let multipliers = self.multipliers::<PARTS>(coset);
         let len = work.len() / PARTS;
         let rows = Self::rows::<PARTS>(work, len);
+        #[expect(clippy::needless_range_loop, reason = "it is a place in every row")]
         for at in 0..len {
             let mut values: [__m512i; 8] = bytemuck::Zeroable::zeroed();
             each!(row, {

@@ -1,13 +1,13 @@
 //! Encoding or rebuilding a block while it arrives.
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use swell_codec::{ENCODING_RUN, Encoded, Encoder, Rebuilder, Verdict, encode, rebuild};
+use swell_codec::{Encoded, Encoder, Rebuilder, Verdict, encode};
 
-use crate::{all_chunks, flip_bit, random_block, receive, subsets};
+use crate::{all_chunks, flip_bit, random_block, receive};
 
 fn pool(threads: usize) -> Arc<ThreadPool> {
     Arc::new(ThreadPoolBuilder::new().num_threads(threads).build().unwrap())
@@ -46,14 +46,13 @@ fn a_block_that_is_cut_short_has_no_encoding() {
 
 /// The verdict of a rebuild that began when so many of the originals had come.
 fn rebuild_early(sent: &Encoded, early: u32) -> Verdict {
-    let mut chunks = receive(sent, &Vec::from_iter(0..sent.commitment().layout().k())).chunks;
-    pool(1 + early as usize % 3).install(|| {
-        let mut rebuilder = Rebuilder::new(sent.commitment());
-        chunks[..early as usize]
-            .chunks(3 * ENCODING_RUN)
-            .for_each(|run| rebuilder.add_originals(run));
-        rebuilder.finish(&mut chunks).unwrap()
-    })
+    let chunks = receive(sent, &Vec::from_iter(0..sent.commitment().layout().k())).chunks;
+    let mut rebuilder = Rebuilder::new(sent.commitment(), pool(1 + early as usize % 3));
+    let held = &chunks[..early as usize];
+    rebuilder.advance(|range| held.get(range.start as usize..range.end as usize).map(Vec::from));
+    let (done, verdict) = mpsc::channel();
+    rebuilder.finish(chunks, move |verdict, _| done.send(verdict).unwrap()).unwrap();
+    verdict.recv().unwrap()
 }
 
 #[test]
@@ -86,67 +85,15 @@ fn an_early_rebuild_takes_only_its_own_blocks_originals() {
     let chunks =
         |of: &Encoded, range: std::ops::Range<u32>| Vec::from_iter(range.map(|it| of.chunk(it)));
     let misled = || {
-        let (mut rebuilder, run) = (Rebuilder::new(own.commitment()), ENCODING_RUN as u32);
-        for wrong in [chunks(&other, 0..run), chunks(&own, 1..run + 1), chunks(&own, 0..run - 1)] {
-            rebuilder.add_originals(&wrong);
-        }
-        rebuilder.add_originals(&chunks(&own, 0..run));
-        rebuilder.add_originals(&chunks(&own, run..2 * run * (k / run)));
-        rebuilder.begin_decoding(&chunks(&other, 0..k));
+        let mut rebuilder = Rebuilder::new(own.commitment(), pool(2));
+        rebuilder.advance(|range| Some(chunks(&other, range)));
+        rebuilder.advance(|range| Some(chunks(&own, range.start + 1..range.end + 1)));
         rebuilder
     };
-    for mut wrong in [chunks(&other, 0..k), chunks(&own, 0..k - 1)] {
-        assert!(misled().finish(&mut wrong).is_err());
+    for wrong in [chunks(&other, 0..k), chunks(&own, 1..k + 1), chunks(&own, 0..k - 1)] {
+        assert!(misled().finish(wrong.clone(), |_, _| unreachable!()) == Err(wrong));
     }
-    for mut enough in [chunks(&own, 0..k), chunks(&own, 1..k + 1)] {
-        let verdict = misled().finish(&mut enough);
-        assert!(
-            matches!(verdict, Ok(Verdict::Available(it)) if all_chunks(&it) == all_chunks(&own))
-        );
-    }
-}
-
-/// The end is given the early chunks and the late ones, or any other `k`. Some lies are in a chunk that is early,
-/// some in a late one, and some in one that never comes.
-#[test]
-fn a_decoding_that_begins_early_gives_the_verdict_of_one_that_does_not() {
-    let mut rng = ChaCha8Rng::seed_from_u64(4);
-    for len in [1, 100_001, 512 * 1408 + 1, 2_200_001] {
-        let good = encode(random_block(len, 6)).unwrap();
-        let (layout, pool) = (good.commitment().layout(), pool(3));
-        let (k, orders) = (layout.k() as usize, subsets(layout, 9));
-        for (nth, order) in orders.iter().enumerate() {
-            let early = k - rng.random_range(1..=Rebuilder::max_late(&layout).min(k));
-            let absent = (0..layout.n()).find(|index| !order.contains(index)).unwrap();
-            let mut chunks = all_chunks(&good);
-            let spoilt = [order[0], order[k - 1], absent][rng.random_range(0..3)] as usize;
-            chunks[spoilt] = flip_bit(&chunks[spoilt], rng.random_range(0..1 << 20));
-            let bad = Encoded::commit_unchecked(len as u64, chunks).unwrap();
-            for (sent, last) in
-                [&good, &bad].into_iter().flat_map(|it| [(it, nth), (it, (nth + 1) % orders.len())])
-            {
-                let mut rebuilder = Rebuilder::new(sent.commitment());
-                pool.install(|| rebuilder.begin_decoding(&receive(sent, &order[..early]).chunks));
-                let pieces = receive(sent, &orders[last]);
-                let verdicts = pool.install(|| {
-                    [
-                        rebuilder.finish(&mut pieces.chunks.clone()),
-                        rebuild(&sent.commitment(), pieces),
-                    ]
-                });
-                match (verdicts.map(Result::unwrap), std::ptr::eq(sent, &good)) {
-                    ([Verdict::Available(a), Verdict::Available(b)], true) => {
-                        assert!(
-                            all_chunks(&a) == all_chunks(&good)
-                                && all_chunks(&b) == all_chunks(&good)
-                        );
-                    }
-                    ([Verdict::Invalid(a), Verdict::Invalid(b)], false) => assert_eq!(a, b),
-                    (verdicts, _) => {
-                        panic!("{len} bytes, order {nth}, {early} early: {verdicts:?}")
-                    }
-                }
-            }
-        }
-    }
+    let (done, verdict) = mpsc::channel();
+    misled().finish(chunks(&own, 0..k), move |verdict, _| done.send(verdict).unwrap()).unwrap();
+    assert!(matches!(verdict.recv(), Ok(Verdict::Available(it)) if it.block() == own.block()));
 }

@@ -2,6 +2,7 @@
 
 mod checking;
 mod draft;
+mod early;
 mod encoder;
 mod evidence;
 mod golden;

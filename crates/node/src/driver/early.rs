@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use rayon::ThreadPool;
-use swell_codec::{Chunk, Commitment, ENCODING_RUN, Rebuilder};
+use swell_codec::{Chunk, Commitment, Rebuilder, Rebuilding};
 use swell_protocol::BlockId;
 use swell_protocol::live::Live;
 
@@ -93,22 +93,15 @@ struct Watched {
     /// How many chunks came in the last turn that had any. The next may bring as many, so a step begins
     /// half of that late.
     batch: usize,
-    done: Done,
-    /// No memory is taken before the first step.
+    /// True once the time to begin decoding has come, whether or not it began.
+    is_decided: bool,
     early: Option<Early>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Done {
-    /// Steps have been given so many of the first originals.
-    Originals(u32),
-    /// It has no further step.
-    All,
-}
-
-enum Step {
-    Encode(Vec<Chunk>),
-    Decode(Vec<Chunk>),
+/// A rebuild that has begun.
+pub struct Early {
+    pub rebuilder: Rebuilder,
+    pub permit: Arc<()>,
 }
 
 impl Watched {
@@ -125,26 +118,14 @@ impl Watched {
         self.latest.is_some_and(|(at, _)| now - at < STALL)
     }
 
-    /// The next originals, if they have come. Steps are long, until the last ones must end soon.
-    fn encoding(&mut self, arrivals: &impl Arrivals) -> Option<Step> {
-        let (Done::Originals(start), k) = (self.done, self.commitment.layout().k()) else {
-            return None;
-        };
-        let run = ENCODING_RUN as u32;
-        let end = k.min(start + ((k - start) / 3 / run).clamp(3, 16) * run);
-        let chunks = arrivals.range(self.block, start..end).filter(|it| !it.is_empty())?;
-        self.done = Done::Originals(end);
-        Some(Step::Encode(chunks))
-    }
-
     /// All chunks so far, if it is time to decode them.
-    fn decoding(&mut self, arrivals: &impl Arrivals, pace: &Pace) -> Option<Step> {
+    fn decoding(&mut self, arrivals: &impl Arrivals, pace: &Pace) -> Option<Vec<Chunk>> {
         let (layout, (first_at, first), (at, count)) =
             (self.commitment.layout(), self.first?, self.latest?);
         let k = layout.k() as usize;
         let (left, most) =
-            (k.saturating_sub(count), Rebuilder::max_late(&layout).min(k / MIN_CHUNKS_PER_LATE));
-        if self.done == Done::All || left > most || at == first_at {
+            (k.saturating_sub(count), Rebuilding::max_late(&layout).min(k / MIN_CHUNKS_PER_LATE));
+        if self.is_decided || left > most || at == first_at {
             return None;
         }
         let rate = (count - first) as f64 / (at - first_at).as_secs_f64();
@@ -153,78 +134,13 @@ impl Watched {
         if left > hidden.min(most).next_power_of_two().min(1 << most.ilog2()) {
             return None;
         }
-        self.done = Done::All;
+        self.is_decided = true;
         if MIN_PART_HIDDEN * (left as f64) < meanwhile {
             // Otherwise a pace from a time of shortage would never be measured again.
             pace.learn(FIRST_PACE.min(pace.get()));
             return None;
         }
-        Some(Step::Decode(arrivals.chunks(self.block)?.to_vec()))
-    }
-}
-
-/// A rebuild that has begun. Its steps and its end share it.
-///
-/// No thread waits for a step. One of the pool could be waiting for itself, since it runs other jobs in the middle of one.
-#[derive(Clone)]
-pub struct Early(Arc<Shared>);
-
-struct Shared {
-    stage: Mutex<Stage>,
-    _permit: Arc<()>,
-}
-
-type End = Box<dyn FnOnce(Option<Rebuilder>) + Send>;
-
-enum Stage {
-    /// No step is running. Before the first, there is no rebuilder.
-    Resting(Option<Rebuilder>),
-    /// A step has the rebuilder, and gives it to the end if that is waiting.
-    Running(Option<End>),
-    Ended,
-}
-
-impl Early {
-    fn new(permits: &Arc<()>) -> Self {
-        Self(Arc::new(Shared { stage: Mutex::new(Stage::Resting(None)), _permit: permits.clone() }))
-    }
-
-    /// True while a step is queued or running, since that holds a clone.
-    fn is_busy(&self) -> bool {
-        Arc::strong_count(&self.0) > 1
-    }
-
-    fn step(&self, commitment: Commitment, work: impl FnOnce(&mut Rebuilder)) {
-        let mut stage = lock(&self.0.stage);
-        let Stage::Resting(rebuilder) = &mut *stage else { return };
-        let rebuilder = rebuilder.take();
-        *stage = Stage::Running(None);
-        drop(stage);
-
-        let mut rebuilder = rebuilder.unwrap_or_else(|| Rebuilder::new(commitment));
-        work(&mut rebuilder);
-
-        let mut stage = lock(&self.0.stage);
-        match std::mem::replace(&mut *stage, Stage::Ended) {
-            Stage::Running(Some(end)) => {
-                drop(stage);
-                end(Some(rebuilder));
-            }
-            _ => *stage = Stage::Resting(Some(rebuilder)),
-        }
-    }
-
-    /// Gives `end` the work so far: at once, or when the step that is running is over. One that is only queued is cancelled.
-    pub fn end(&self, end: impl FnOnce(Option<Rebuilder>) + Send + 'static) {
-        let mut stage = lock(&self.0.stage);
-        match std::mem::replace(&mut *stage, Stage::Ended) {
-            Stage::Running(_) => *stage = Stage::Running(Some(Box::new(end))),
-            Stage::Resting(rebuilder) => {
-                drop(stage);
-                end(rebuilder);
-            }
-            Stage::Ended => {}
-        }
+        arrivals.chunks(self.block).map(Vec::from)
     }
 }
 
@@ -243,55 +159,49 @@ impl EarlyRebuilds {
             {
                 self.blocks.remove(oldest);
             }
-            let done = Done::Originals(0);
             self.blocks.push(Watched {
                 block,
                 commitment,
                 first: None,
                 latest: None,
                 batch: 0,
-                done,
+                is_decided: false,
                 early: None,
             });
         }
     }
 
     /// Gives `pool` the steps that are due.
-    pub fn advance(&mut self, now: Instant, pool: &ThreadPool, arrivals: &impl Arrivals) {
+    pub fn advance(&mut self, now: Instant, pool: &Arc<ThreadPool>, arrivals: &impl Arrivals) {
         let ended = self.blocks.extract_if(.., |it| {
             arrivals.chunks(it.block).map(|chunks| it.note(now, chunks.len())).is_none()
         });
         for early in ended.filter_map(|it| it.early) {
             // Giving its memory back may take a while.
-            pool.spawn_fifo(move || early.end(drop));
+            pool.spawn_fifo(move || drop(early));
         }
         let is_alone = self.blocks.iter().filter(|it| it.is_moving(now)).count() == 1;
         for watched in &mut self.blocks {
             let has_no_permit = || Arc::strong_count(&self.permits) > MAX_BEGUN;
-            if watched.early.as_ref().map_or_else(has_no_permit, Early::is_busy) {
+            if watched.early.as_ref().map_or_else(has_no_permit, |it| it.rebuilder.is_busy()) {
                 continue;
             }
-            let step = match arrivals.expects_originals(watched.block) {
-                true if self.may_encode => watched.encoding(arrivals),
-                false if is_alone => watched.decoding(arrivals, &self.pace),
-                _ => None,
+            let (block, commitment) = (watched.block, watched.commitment);
+            let begin = || Early {
+                rebuilder: Rebuilder::new(commitment, pool.clone()),
+                permit: self.permits.clone(),
             };
-            let Some(step) = step else { continue };
-            let early = watched.early.get_or_insert_with(|| Early::new(&self.permits));
-            let (early, commitment, pace) = (early.clone(), watched.commitment, self.pace.clone());
-            let queued_at = Instant::now();
-            pool.spawn_fifo(move || {
-                early.step(commitment, |rebuilder| match step {
-                    Step::Encode(chunks) => rebuilder.add_originals(&chunks),
-                    Step::Decode(chunks) => {
-                        rebuilder.begin_decoding(&chunks);
-                        pace.learn(
-                            queued_at.elapsed().as_secs_f64()
-                                / commitment.layout().block_bytes() as f64,
-                        );
-                    }
-                });
-            });
+            if arrivals.expects_originals(block) {
+                if self.may_encode && watched.first.is_some() {
+                    let early = watched.early.get_or_insert_with(begin);
+                    early.rebuilder.advance(|indexes| arrivals.range(block, indexes));
+                }
+            } else if is_alone && let Some(chunks) = watched.decoding(arrivals, &self.pace) {
+                let (pace, queued_at, bytes) =
+                    (self.pace.clone(), Instant::now(), commitment.layout().block_bytes());
+                let done = move || pace.learn(queued_at.elapsed().as_secs_f64() / bytes as f64);
+                watched.early.get_or_insert_with(begin).rebuilder.begin_decoding(chunks, done);
+            }
         }
     }
 

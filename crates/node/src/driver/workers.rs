@@ -10,7 +10,7 @@ use std::time::Duration;
 use std::time::Instant;
 
 use rayon::ThreadPool;
-use swell_codec::{Chunk, Commitment, Layout, Pieces, Rebuilder, Verdict};
+use swell_codec::{Chunk, Commitment, Layout, Pieces, TooFew, Verdict};
 use swell_protocol::BlockId;
 use swell_protocol::live::{Input, Live};
 
@@ -52,55 +52,20 @@ fn lengthen_slice() {
     }
 }
 
-/// A block that has its chunks.
-struct Rebuild {
-    block: BlockId,
-    commitment: Commitment,
-    chunks: Vec<Chunk>,
-    /// What has been done early, and what stands for its memory.
-    begun: Option<(Rebuilder, Early)>,
-}
-
-impl Rebuild {
-    fn run(&mut self) -> Option<Verdict> {
-        let (block, (begun, _early)) = (self.block, self.begun.take().unzip());
-        let verdict =
-            begun.unwrap_or_else(|| Rebuilder::new(self.commitment)).finish(&mut self.chunks);
-        verdict
-            .inspect_err(
-                |error| tracing::error!(?block, %error, "a rebuild was asked for too early"),
-            )
-            .ok()
-    }
-}
-
-/// The rebuilds that wait for a thread, oldest first.
+/// The rebuilds that have not begun, oldest first. Each holds a block's chunks.
 #[derive(Clone, Default)]
-struct Rebuilds(Arc<Mutex<VecDeque<Rebuild>>>);
+struct Rebuilds(Arc<Mutex<VecDeque<(BlockId, Commitment, Pieces)>>>);
 
 impl Rebuilds {
-    fn queue(&self) -> MutexGuard<'_, VecDeque<Rebuild>> {
+    fn queue(&self) -> MutexGuard<'_, VecDeque<(BlockId, Commitment, Pieces)>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// A block goes before any blob, whose name is never its root.
-    fn take_next(&self) -> Option<Rebuild> {
+    fn take_next(&self) -> Option<(BlockId, Commitment, Pieces)> {
         let mut queue = self.queue();
-        let block = queue.iter().position(|it| it.block.root == it.commitment.root());
+        let block = queue.iter().position(|(id, commitment, _)| id.root == commitment.root());
         queue.remove(block.unwrap_or(0))
-    }
-
-    /// Queues a rebuild, and gives the job that some thread must then run.
-    fn push(&self, rebuild: Rebuild, mailer: &Mailer) -> impl FnOnce() + Clone + Send + use<> {
-        self.queue().push_back(rebuild);
-        let (rebuilds, mailer) = (self.clone(), mailer.clone());
-        move || {
-            if let Some(mut rebuild) = rebuilds.take_next()
-                && let Some(verdict) = rebuild.run()
-            {
-                deliver(&mailer, rebuild.block, verdict, rebuild.chunks);
-            }
-        }
     }
 }
 
@@ -119,7 +84,7 @@ pub struct Workers {
     /// True while the network thread has time to rebuild short blocks.
     pub is_network_idle: bool,
     /// Those of the present turn.
-    short: VecDeque<Rebuild>,
+    short: VecDeque<(BlockId, Commitment, Pieces)>,
     rebuilds: Rebuilds,
     pub early: EarlyRebuilds,
     pub dropped: QueueDrops,
@@ -187,8 +152,9 @@ impl Workers {
     /// Rebuilds a short block on this thread, if one waits for that. It must follow the turn's sending: peers wait for
     /// this node's copies of the chunks that have just come.
     pub fn rebuild_here(&mut self) -> Option<Input> {
-        std::iter::from_fn(|| self.short.pop_front())
-            .find_map(|mut rebuild| Some(Input::Rebuilt(rebuild.block, rebuild.run()?)))
+        std::iter::from_fn(|| self.short.pop_front()).find_map(|(block, commitment, mut pieces)| {
+            Some(Input::Rebuilt(block, rebuild(block, &commitment, &mut pieces)?))
+        })
     }
 
     /// Queues a rebuild, and drops those that are no longer awaited. The protocol bounds the blocks
@@ -200,30 +166,48 @@ impl Workers {
         pieces: Pieces,
         is_awaited: impl Fn(BlockId) -> bool,
     ) {
-        let mut rebuild = Rebuild { block, commitment, chunks: pieces.chunks, begun: None };
+        if let Some(Early { rebuilder, permit }) = self.early.take(block) {
+            let mailer = self.mailer.clone();
+            return rebuilder.finish_from_any(pieces.chunks, move |verdict, chunks| {
+                drop(permit);
+                if let Some(verdict) = unless_too_few(block, verdict) {
+                    deliver(&mailer, block, verdict, chunks);
+                }
+            });
+        }
         let layout = commitment.layout();
         if self.is_network_idle && layout.block_bytes() <= SHORT_BYTES {
-            return self.short.push_back(rebuild);
+            return self.short.push_back((block, commitment, pieces));
         }
         let mut queue = self.rebuilds.queue();
         let before = queue.len();
-        queue.retain(|earlier| earlier.block != block && is_awaited(earlier.block));
+        queue.retain(|&(earlier, ..)| earlier != block && is_awaited(earlier));
         self.dropped.rebuild += (before - queue.len()) as u64;
+        queue.push_back((block, commitment, pieces));
         drop(queue);
 
-        if let Some(early) = self.early.take(block) {
-            let (rebuilds, mailer, coding) =
-                (self.rebuilds.clone(), self.mailer.clone(), self.coding.clone());
-            return early.clone().end(move |rebuilder| {
-                rebuild.begun = rebuilder.map(|it| (it, early));
-                coding.spawn_fifo(rebuilds.push(rebuild, &mailer));
-            });
-        }
-        let job = self.rebuilds.push(rebuild, &self.mailer);
+        let (rebuilds, mailer) = (self.rebuilds.clone(), self.mailer.clone());
+        let job = move || {
+            if let Some((block, commitment, mut pieces)) = rebuilds.take_next()
+                && let Some(verdict) = rebuild(block, &commitment, &mut pieces)
+            {
+                deliver(&mailer, block, verdict, pieces.chunks);
+            }
+        };
         if !(swell_codec::is_serial(&layout) && self.rebuilder.spawn(job.clone())) {
             self.coding.spawn_fifo(job);
         }
     }
+}
+
+fn rebuild(block: BlockId, commitment: &Commitment, pieces: &mut Pieces) -> Option<Verdict> {
+    unless_too_few(block, swell_codec::rebuild_from(commitment, &mut pieces.chunks))
+}
+
+fn unless_too_few(block: BlockId, verdict: Result<Verdict, TooFew>) -> Option<Verdict> {
+    verdict
+        .inspect_err(|error| tracing::error!(?block, %error, "a rebuild was asked for too early"))
+        .ok()
 }
 
 /// Gives the protocol the verdict that these chunks have led to.

@@ -33,19 +33,13 @@ impl Arrivals for Net {
 
 struct Rig {
     early: EarlyRebuilds,
-    pool: ThreadPool,
+    pool: Arc<ThreadPool>,
     net: Net,
     now: Instant,
 }
 
 fn id(slot: u64) -> BlockId {
     BlockId::unsigned(slot, BLOCK.commitment().root())
-}
-
-fn end(early: &Early) -> mpsc::Receiver<Option<Rebuilder>> {
-    let (sender, receiver) = mpsc::channel();
-    early.end(move |rebuilder| _ = sender.send(rebuilder));
-    receiver
 }
 
 impl Rig {
@@ -55,7 +49,7 @@ impl Rig {
         let (net, mut early) =
             (Net { chunks: chunks.collect(), counts: Vec::new() }, EarlyRebuilds::new(2));
         (0..slots).for_each(|slot| early.watch(id(slot), BLOCK.commitment()));
-        Self { early, pool: pool("test", 1, 0).unwrap(), net, now: Instant::now() }
+        Self { early, pool: pool("test", 1, 0).unwrap().into(), net, now: Instant::now() }
     }
 
     /// Does all steps that are due with so many chunks of each slot, and gives the slots that have begun.
@@ -80,8 +74,10 @@ impl Rig {
     }
 
     fn assert_ends_well(&mut self, slot: u64) {
-        let rebuilder = end(&self.early.take(id(slot)).unwrap()).try_recv().unwrap().unwrap();
-        let verdict = rebuilder.finish(&mut self.net.chunks);
+        let (sender, verdict) = mpsc::channel();
+        let rebuilder = self.early.take(id(slot)).unwrap().rebuilder;
+        rebuilder.finish_from_any(self.net.chunks.clone(), move |it, _| sender.send(it).unwrap());
+        let verdict = verdict.recv().unwrap();
         assert!(matches!(verdict, Ok(Verdict::Available(it)) if it.block() == BLOCK.block()));
     }
 }
@@ -130,7 +126,7 @@ fn a_pace_from_a_time_of_shortage_is_forgotten() {
 #[test]
 fn originals_are_encoded_as_they_come_and_few_rebuilds_hold_memory() {
     let mut rig = Rig::new(4, 0);
-    assert!(rig.advance(&[1; 4]).is_empty());
+    assert!(rig.advance(&[0; 4]).is_empty());
     assert_eq!(rig.advance(&[2000; 4]), [0, 1]);
     let waits_for_the_pool = rig.early.take(id(0));
     assert_eq!(rig.advance(&[2000; 4]), [1]);
@@ -139,15 +135,4 @@ fn originals_are_encoded_as_they_come_and_few_rebuilds_hold_memory() {
     rig.assert_ends_well(2);
     rig.advance(&[]);
     assert_eq!(Arc::strong_count(&rig.early.permits), 1);
-}
-
-#[test]
-fn the_end_follows_a_step_that_is_running_and_cancels_one_that_is_queued() {
-    let (early, mut ended) = (Early::new(&Arc::default()), None);
-    early.step(BLOCK.commitment(), |_| assert!(ended.insert(end(&early)).try_recv().is_err()));
-    assert!(ended.unwrap().try_recv().unwrap().is_some());
-
-    let early = Early::new(&Arc::default());
-    assert!(end(&early).try_recv().unwrap().is_none());
-    early.step(BLOCK.commitment(), |_| unreachable!());
 }
