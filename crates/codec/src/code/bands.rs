@@ -16,7 +16,7 @@
 //! when `d` chunks are still to come, and take those for missing. It then finds a *provisional* codeword `h / L'`, where
 //! `h` is what the third pass evaluates and `L'` what it divides by. `1 / L'` is the polynomial that is zero at all known
 //! points, so the true codeword is `(h + g) / L'` for one `g` of degree below `d`. The *late* chunks give the values of that
-//! [correction](super::correction) at `d` points, and its coefficients are added to those of `h` before the third pass.
+//! [correction] at `d` points, and its coefficients are added to those of `h` before the third pass.
 //!
 //! The originals have few missing chunks, and most of the late ones. So their third pass is done early too, and the
 //! correction is evaluated by itself there.

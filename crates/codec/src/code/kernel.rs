@@ -37,6 +37,7 @@ pub(super) struct Rows<'a> {
     /// An empty row is not wanted.
     pub(super) to: [&'a mut [Column]; MAX_PARTS],
     /// Rows that the caller needs next. They are fetched into the cache meanwhile, so that arithmetic hides the wait.
+    #[cfg_attr(not(target_arch = "x86_64"), expect(dead_code, reason = "it has no prefetch"))]
     pub(super) soon: [&'a [Column]; MAX_PARTS],
 }
 

@@ -24,7 +24,7 @@ pub(crate) mod bands;
 mod choice;
 mod correction;
 mod crossing;
-mod encoding;
+pub(crate) mod encoding;
 mod field;
 #[cfg(target_arch = "x86_64")]
 mod gfni;
