@@ -2,7 +2,7 @@
 //!
 //! On a fast local network a node gets all of a block's originals in order, and encodes them as they come. Elsewhere
 //! it must decode, and begins that when the rest of the chunks will take as long to come as its last early decoding took.
-//! Each chunk that is left adds to the work, so it begins no sooner, and not at all while blocks overlap.
+//! Each chunk that is left adds to the work, so it begins no sooner, and not at all while blocks come in quick succession.
 //!
 //! The coding pool does these *steps*, one at a time for each block, and the end of the rebuild does whatever they have not.
 //! Nothing depends on this but time. See journal/decoding-before-the-last-chunk.md.
@@ -16,14 +16,17 @@ use swell_codec::{Chunk, Commitment, Rebuilder, Rebuilding};
 use swell_protocol::BlockId;
 use swell_protocol::live::Live;
 
-/// A shorter block is rebuilt in a few milliseconds, of which an early start saves one at most.
-const MIN_EARLY_BYTES: u64 = 2 << 20;
+/// A shorter block is decoded in about a millisecond.
+const MIN_EARLY_BYTES: u64 = 1_000_000;
+/// A shorter block is encoded in about a millisecond.
+const MIN_ENCODED_BYTES: u64 = 2 << 20;
 /// Each early rebuild takes twice its block's memory, so only so many have begun at a time.
 const MAX_BEGUN: usize = 2;
 /// Of the blocks that are arriving, the latest so many may begin.
 const MAX_WATCHED: usize = 16;
-/// A block that has gained no chunk for this long does not count as overlapping another.
-const STALL: Duration = Duration::from_secs(1);
+/// A decoding begins early only if no other long block has gained a chunk for this long. Otherwise the cores may be
+/// what limits the chain, and it costs up to a third more.
+const QUIET: Duration = Duration::from_secs(1);
 /// At most one in so many chunks is left when a decoding begins. More would cost most of what it saves.
 const MIN_CHUNKS_PER_LATE: usize = 10;
 /// A decoding is begun only if one part in so many of it can be done before the last chunk.
@@ -61,6 +64,8 @@ impl Arrivals for Live {
 
 pub struct EarlyRebuilds {
     blocks: Vec<Watched>,
+    /// When the last block that has had its `k` chunks gained one.
+    gained_at: Option<Instant>,
     /// On one thread, an encoding that keeps up with a fast link would only hold that up.
     may_encode: bool,
     /// Each rebuild that has begun holds a clone until its verdict, so a starved pool gets no more of them.
@@ -114,8 +119,8 @@ impl Watched {
         }
     }
 
-    fn is_moving(&self, now: Instant) -> bool {
-        self.latest.is_some_and(|(at, _)| now - at < STALL)
+    fn gained_at(&self) -> Option<Instant> {
+        self.latest.map(|(at, _)| at)
     }
 
     /// All chunks so far, if it is time to decode them.
@@ -147,7 +152,13 @@ impl Watched {
 impl EarlyRebuilds {
     pub fn new(coding_threads: usize) -> Self {
         let pace = Arc::new(Pace(Mutex::new(FIRST_PACE)));
-        Self { blocks: Vec::new(), may_encode: coding_threads > 1, permits: Arc::default(), pace }
+        Self {
+            blocks: Vec::new(),
+            gained_at: None,
+            may_encode: coding_threads > 1,
+            permits: Arc::default(),
+            pace,
+        }
     }
 
     /// Watches a block that has begun to arrive, unless it is short.
@@ -180,7 +191,8 @@ impl EarlyRebuilds {
             // Giving its memory back may take a while.
             pool.spawn_fifo(move || drop(early));
         }
-        let is_alone = self.blocks.iter().filter(|it| it.is_moving(now)).count() == 1;
+        let gains = self.blocks.iter().filter_map(Watched::gained_at).chain(self.gained_at);
+        let is_alone = gains.filter(|&at| now - at < QUIET).count() == 1;
         for watched in &mut self.blocks {
             let has_no_permit = || Arc::strong_count(&self.permits) > MAX_BEGUN;
             if watched.early.as_ref().map_or_else(has_no_permit, |it| it.rebuilder.is_busy()) {
@@ -192,7 +204,8 @@ impl EarlyRebuilds {
                 permit: self.permits.clone(),
             };
             if arrivals.expects_originals(block) {
-                if self.may_encode && watched.first.is_some() {
+                let is_long = commitment.layout().block_bytes() >= MIN_ENCODED_BYTES;
+                if self.may_encode && is_long && watched.first.is_some() {
                     let early = watched.early.get_or_insert_with(begin);
                     early.rebuilder.advance(|indexes| arrivals.range(block, indexes));
                 }
@@ -208,7 +221,9 @@ impl EarlyRebuilds {
     /// A block's early rebuild, if that has begun.
     pub fn take(&mut self, block: BlockId) -> Option<Early> {
         let at = self.blocks.iter().position(|it| it.block == block)?;
-        self.blocks.remove(at).early
+        let watched = self.blocks.remove(at);
+        self.gained_at = self.gained_at.max(watched.gained_at());
+        watched.early
     }
 }
 

@@ -97,9 +97,18 @@ fn a_decoding_begins_as_late_as_will_hide_it() {
 }
 
 #[test]
-fn no_decoding_begins_early_while_blocks_overlap_or_if_little_of_it_would_be_hidden() {
+fn no_decoding_begins_early_while_blocks_overlap_or_follow_closely_or_if_little_of_it_would_be_hidden()
+ {
     assert_eq!(Rig::new(2, 100).left_at_start(2, gap_for(90)), None);
     assert_eq!(Rig::new(1, 100).left_at_start(1, gap_for(1000)), None);
+
+    for (pause, left) in [(Duration::ZERO, None), (QUIET, Some(128))] {
+        let mut rig = Rig::new(2, 100);
+        rig.advance(&[0, 500]);
+        rig.early.take(id(1));
+        rig.now += pause;
+        assert_eq!(rig.left_at_start(1, gap_for(90)), left);
+    }
 }
 
 #[test]
@@ -107,7 +116,7 @@ fn a_block_that_has_stalled_holds_no_other_back() {
     let mut rig = Rig::new(2, 100);
     let k = rig.net.chunks.len();
     rig.advance(&[1, 500]);
-    rig.now += STALL;
+    rig.now += QUIET;
     assert_eq!(rig.advance(&[k - 16, 500]), [0]);
 }
 
