@@ -29,6 +29,8 @@ const MAX_WATCHED: usize = 16;
 const QUIET: Duration = Duration::from_secs(1);
 /// At most one in so many chunks is left when a decoding begins. More would cost most of what it saves.
 const MIN_CHUNKS_PER_LATE: usize = 10;
+/// So many late chunks cost next to nothing, and allow for a decoding that is slower than the last.
+const FEW_LATE: usize = 32;
 /// A decoding is begun only if one part in so many of it can be done before the last chunk.
 const MIN_PART_HIDDEN: f64 = 3.0;
 /// What the late chunks cost is rounded up to a power of two. Waiting for a decoding's last fifth is cheaper than doubling that.
@@ -136,7 +138,7 @@ impl Watched {
         let rate = (count - first) as f64 / (at - first_at).as_secs_f64();
         let meanwhile = rate * pace.get() * layout.block_bytes() as f64;
         let hidden = (HIDDEN_SHARE * meanwhile) as usize + self.batch / 2;
-        if left > hidden.min(most).next_power_of_two().min(1 << most.ilog2()) {
+        if left > hidden.max(FEW_LATE).min(most).next_power_of_two().min(1 << most.ilog2()) {
             return None;
         }
         self.is_decided = true;

@@ -89,7 +89,7 @@ fn gap_for(chunks: u32) -> Duration {
 
 #[test]
 fn a_decoding_begins_as_late_as_will_hide_it() {
-    for (meanwhile, left) in [(30, 32), (90, 128), (600, 256)] {
+    for (meanwhile, left) in [(3, 32), (90, 128), (600, 256)] {
         let mut rig = Rig::new(1, 100);
         assert_eq!(rig.left_at_start(1, gap_for(meanwhile)), Some(left));
         rig.assert_ends_well(0);
