@@ -10,6 +10,8 @@
 
 **Test.** `tests/run --bug K29`, and `beside_an_upstream_that_keeps_no_records_…`.
 
-**Cost.** One more sync for such a supply, and a folder.
+**Cost.** One more sync for such a supply, and a folder. While that folder is full, those supplies fail. At first the follower was then not ready either, which the test of this fix found.
 
 **What is left.** K40: the follower loses that folder too, or may write to none. Release 0.2.0 stores nothing for a follower, and bulletins go one way, so no other host can have the record. Only refusing the supply would close it. That would stop the supplies of every follower that is upgraded before its upstreams, and for good those of a follower with no place. `tests/run --bug K40` is expected to fail.
+
+A follower that still has no place gets the record back, and cannot fetch the block: bulletins answer no search. It is ready without it, and its gets say "ask again".

@@ -6,10 +6,12 @@
 
 **Cause.** A mark named that file by its creation time alone.
 
-**Fix.** A stamp beside the file has its name, and its change time after a node's last write. Whoever finds another time draws a new name, which inherits nothing.
+**Fix.** A stamp beside the file has its name, and its change time after a node's last write. Whoever finds another time draws a new name, which inherits nothing. So does whoever finds the file damaged: the test of this fix zeroed its sectors beneath the file system.
 
 A serial number in the file and the mark would not do. A slot is claimed before it is signed, so a copy from between the two has the mark's number, and lacks the signature.
 
 **Test.** `tests/run --bug S49`, and `a_file_keeps_its_name_until_anything_but_a_node_changes_it`.
 
-**Cost.** One more file, and one unsynced write with each of the guard's. If the file was touched, or a power cut lost the stamp, a crash that also takes the data directory costs two slots.
+**Cost.** One more file, and one unsynced write with each of the guard's, which takes under 0.1 ms. If the file was touched, or a power cut lost the stamp, a crash that also takes the data directory costs two slots.
+
+**What is left.** A block-level snapshot of the guard's volume brings the stamp back with the file. Nothing on the host then differs from a process that never signed. A new name at each clean stop would cover the snapshots of stopped nodes, but an emptied directory would lose its slots wherever the release did not arrive. That was not built. `test_a_restored_guard_volume_inherits_no_mark` is expected to fail.

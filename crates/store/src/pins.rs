@@ -40,6 +40,8 @@ pub(crate) struct PinLogs {
     main: PinLog,
     /// The log of the records whose owner is [`APART`], and its folder, which is made for the first of them.
     apart: Option<(PinLog, PathBuf)>,
+    /// True if a supply waits for the next sync of that log.
+    is_apart_awaited: bool,
 }
 
 impl PinLogs {
@@ -71,12 +73,15 @@ impl PinLogs {
         if let Some((log, _)) = &mut self.apart
             && !(apart.is_empty() && log.known.is_empty())
         {
+            self.is_apart_awaited |= !is_all && !apart.is_empty();
             log.add(apart, is_all);
         }
     }
 
-    /// Writes and syncs what was added. After a failure it is still due.
+    /// Writes and syncs what was added. After a failure it is still due. A fault of the second log fails only the
+    /// supplies that wait for it, since the node needs that log for nothing else.
     pub fn flush(&mut self, disk: &dyn Disk, seal: &Seal) -> io::Result<()> {
+        let is_awaited = std::mem::take(&mut self.is_apart_awaited);
         self.main.flush(disk, seal)?;
         let Some((log, folder)) = self.apart.as_mut().filter(|it| it.0.is_due()) else {
             return Ok(());
@@ -95,7 +100,11 @@ impl PinLogs {
                 self.apart = None;
                 Ok(())
             }
-            outcome => outcome,
+            Err(error) if is_awaited => {
+                tracing::warn!(%error, "cannot record a supply in {}; check that disk", folder.display());
+                Err(error)
+            }
+            _ => Ok(()),
         }
     }
 }
@@ -184,4 +193,33 @@ fn name(number: u64) -> String {
 
 fn numbers(disk: &dyn Disk) -> io::Result<BTreeSet<u64>> {
     Ok(disk.list()?.iter().filter_map(|name| name.strip_suffix(SUFFIX)?.parse().ok()).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use swell_codec::Commitment;
+    use swell_protocol::Term;
+
+    use super::*;
+
+    #[test]
+    fn a_fault_of_the_second_log_fails_only_its_own_records_and_they_outlast_the_directory() {
+        let (host, seal) = (tempfile::tempdir().unwrap(), &Seal::public());
+        let disk = |name| Directory::new(host.path().join(name)).unwrap();
+        let (commitment, term) =
+            (Commitment::new(9, [1; 32]).unwrap(), Term { slot: None, left_ms: 9 });
+        let record = PinRecord { commitment, tag: [0; 16], term };
+        let (folder, mut logs) = (host.path().join("guard"), PinLogs::default());
+        std::fs::write(&folder, "no folder").unwrap();
+        logs.keep_apart(folder.join("supplied"));
+        for owner in [APART, PublicKey([1; 32])] {
+            logs.add(vec![(owner, record)], false);
+            assert_eq!(logs.flush(&disk("data"), seal).is_err(), owner == APART);
+        }
+        std::fs::remove_file(&folder).unwrap();
+        logs.flush(&disk("data"), seal).unwrap();
+        let mut later = PinLogs::default();
+        later.keep_apart(folder.join("supplied"));
+        assert_eq!(later.read(&disk("emptied"), seal), (vec![(APART, record)], None));
+    }
 }

@@ -168,6 +168,10 @@ impl SecondGuard {
             file.forget_cache();
         }
         let (found, mut state) = (guard.read(&*file)?, guard.lock());
+        if found.is_in_doubt {
+            // A disk that loses sectors does not move the change time.
+            self.place.stamp.forget();
+        }
         if is_first_read {
             *state = State { floor: found.floor.or(Some(0)), is_in_doubt: false, ..found.clone() };
             *locked(&guard.file) = Some(file.clone());
@@ -341,6 +345,18 @@ mod tests {
             assert!(!names.contains(&name));
             names.push(name);
         }
+    }
+
+    #[test]
+    fn a_file_whose_sectors_are_lost_loses_its_name() {
+        let folder = tempfile::tempdir().unwrap();
+        let first = open(folder.path());
+        sign(&first, 1, 1).unwrap();
+        // The stamp follows this write, as if the change time had stayed.
+        let (name, file) = (first.name(), first.place.open(NAME).unwrap());
+        file.write_at(0, &vec![0; file.bytes().unwrap() as usize]).unwrap();
+        assert_eq!(first.name(), name);
+        assert_ne!(open(folder.path()).name(), name);
     }
 
     #[test]

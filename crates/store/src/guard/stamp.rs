@@ -40,6 +40,12 @@ impl Stamp {
         self.find_name().and_then(|name| self.set(name).map(|()| name)).ok()
     }
 
+    /// Takes the file's name away. A stamp that cannot be emptied cannot follow the next write either.
+    pub fn forget(&self) {
+        let _alone = locked(&self.writing);
+        fs::write(&self.own, []).ok();
+    }
+
     /// Has the writes to this open file keep the name.
     pub fn watch(self: &Arc<Self>, file: Box<dyn File>) -> Box<dyn File> {
         Box::new(Watched { file, stamp: self.clone() })
