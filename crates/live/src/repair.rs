@@ -3,8 +3,9 @@
 //! Every repair takes silence for a failed or lying peer, and asks more peers. Where cores are full, the questions
 //! are what delays the answers, so a set that has been short of CPU would stay so. Each part therefore asks here first.
 //!
-//! While the CPU has room the budget is *ample*, and refuses nothing. Otherwise it is *tight*. Each [kind](Repair) then has a rate
-//! of its own, so that no kind can starve another. At full load that is a floor, plus a part of the rate at which pieces arrive:
+//! The budget is *tight* while packets queue for this node's CPU, or for those of most peers. Otherwise it is *ample*, and refuses nothing.
+//! Each [kind](Repair) then has a rate of its own, so that no kind can starve another.
+//! At full load that is a floor, plus a part of the rate at which pieces arrive:
 //!
 //! - The floor keeps every defence against liars working on a host that is always busy. They only take longer.
 //! - Pieces show what the host can do, whatever its cores are. Messages earn nothing, so repair cannot pay for itself.
@@ -21,7 +22,9 @@ use crate::{Time, capacity};
 
 /// The share of the budget doubles in this long at most.
 const LOOSENING: Duration = Duration::from_millis(1000);
-/// The floors double when so many pieces arrive in a second. All kinds together then send one message for six pieces.
+/// This share is left at a load of 0.7 and a queue of 85 ms.
+const VERY_TIGHT: f64 = 0.5;
+/// The floors double when so many pieces arrive in a second. All kinds together thus earn one message for five pieces.
 const PIECES_PER_FLOOR: f64 = 300.0;
 /// The rate of pieces is averaged over about this long.
 const PIECES_SPAN: Duration = Duration::from_secs(2);
@@ -35,6 +38,10 @@ const MAX_DEBT: Duration = Duration::from_secs(3);
 const MAX_EXCUSE: Duration = Duration::from_secs(2);
 /// From this long a queue on, honest peers miss the deadlines by which lanes are judged.
 const NOTABLE_QUEUE: Duration = Duration::from_millis(50);
+/// Full links keep about this long a queue, so only a longer one tightens the budget. Four times as much leaves only the floors.
+const HARMLESS_QUEUE: Duration = Duration::from_millis(60);
+/// A dial is given up after 2 s. With this long a queue on most links, it is too long on many.
+const HOPELESS_QUEUE: Duration = Duration::from_millis(1500);
 
 /// What the budget is spent on. Each unit is one message, or one dial.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,12 +70,14 @@ pub(crate) enum Repair {
     Dial,
     /// Dials of strangers that may have a root or a receipt.
     Scout,
+    /// Any dial, while answers take so long that a handshake is likely to time out.
+    Handshake,
     /// Failures that are held against a peer, which is then replaced.
     Blame,
 }
 
 impl Repair {
-    const ALL: [Self; 13] = {
+    const ALL: [Self; 14] = {
         use Repair::*;
         [
             Request,
@@ -83,6 +92,7 @@ impl Repair {
             Receipts,
             Dial,
             Scout,
+            Handshake,
             Blame,
         ]
     };
@@ -94,7 +104,7 @@ impl Repair {
             Self::Race | Self::Receipts => 6.0,
             Self::CustodyLookup | Self::Progress | Self::Horizon => 4.0,
             Self::Dial | Self::Scout => 1.0,
-            Self::Blame => 0.5,
+            Self::Handshake | Self::Blame => 0.5,
         }
     }
 }
@@ -106,10 +116,26 @@ pub(crate) struct Conditions {
     pub cpu_share: f64,
     /// All the pieces that have been of use so far.
     pub pieces: u64,
-    /// How much longer than their least the round trips of most links now take.
+    /// How much longer than their least the round trips to most of a random sample of peers now take.
     pub queueing: Duration,
+    /// How long packets wait in front of this node's downlink and in its socket.
+    pub own_queue: Duration,
+    /// True if any peer says that its cores are full. Without that, a queue at peers may be in their routers.
+    pub has_starved_peer: bool,
     /// True if the node has as many links as it has any use for.
     pub has_enough_links: bool,
+}
+
+impl Conditions {
+    /// The share of the budget that is left. A load alone delays no answer, so it counts only as far as packets queue.
+    fn share(self) -> f64 {
+        let left_by = |queue| {
+            HARMLESS_QUEUE.div_duration_f64(queue).powi(2).clamp(capacity::LEAST_CPU_SHARE, 1.0)
+        };
+        let own = self.cpu_share.max(left_by(self.queueing.max(self.own_queue)));
+        let at_peers = self.queueing.saturating_sub(self.own_queue);
+        if self.has_starved_peer { own.min(left_by(at_peers)) } else { own }
+    }
 }
 
 pub(crate) struct RepairBudget {
@@ -136,6 +162,11 @@ impl RepairBudget {
 
     pub fn is_tight(&self) -> bool {
         self.share < 1.0
+    }
+
+    /// True if work has piled up for lack of CPU, and is not merely close to the limit.
+    pub fn is_very_tight(&self) -> bool {
+        self.share <= VERY_TIGHT
     }
 
     /// How many units of this kind may be spent now, unless the budget is ample.
@@ -173,6 +204,11 @@ impl RepairBudget {
         recent.clamp(least + self.patience(), least + MAX_EXCUSE)
     }
 
+    /// True unless a dial would probably fail for a queue, and such dials are spent. It costs both ends as much as one that works.
+    pub fn take_handshake(&mut self, now: Time) -> bool {
+        self.patience() < HOPELESS_QUEUE || self.take(now, Repair::Handshake)
+    }
+
     /// What a peer's `service` counts as. While most links are slow, few failures are held against a peer, and none as
     /// withholding. Each would send its lane to another member, which is no better off.
     pub fn excuse(&mut self, now: Time, service: Service) -> Service {
@@ -192,7 +228,7 @@ impl RepairBudget {
         self.pieces_per_s = (self.pieces_per_s * PIECES_SPAN.as_secs_f64() + gained)
             / (PIECES_SPAN + elapsed).as_secs_f64();
         let loosened = self.share * elapsed.div_duration_f64(LOOSENING).exp2();
-        self.share = conditions.cpu_share.min(loosened);
+        self.share = conditions.share().min(loosened);
         self.queueing = conditions.queueing;
         let most_debt = if self.is_tight() { MAX_DEBT } else { Duration::ZERO };
         self.buckets.iter_mut().for_each(|it| it.forgive_after(now + most_debt));
@@ -208,7 +244,7 @@ impl RepairBudget {
                 Repair::Dial | Repair::Scout if conditions.has_enough_links => {
                     (ease / CEILING_PART).max(1.0)
                 }
-                Repair::Dial | Repair::Scout => ease,
+                Repair::Dial | Repair::Scout | Repair::Handshake => ease,
                 _ => ease * earned,
             };
             bucket.correct_rate(now, gain * kind.floor());

@@ -210,10 +210,9 @@ impl Links {
         self.get(peer)?.rtt()
     }
 
-    /// The median of what the links' recent round trips take beyond their least. A third of the peers cannot raise it.
-    pub fn queueing(&self) -> Duration {
-        let excess = |link: &Link| Some(link.recent_rtt()?.saturating_sub(link.rtt()?));
-        let mut all = Vec::from_iter(self.linked.iter().filter_map(|&it| excess(self.get(it)?)));
+    /// The median of what these peers' round trips take beyond their least.
+    pub fn queueing(&self, peers: impl Iterator<Item = PeerId>) -> Duration {
+        let mut all = Vec::from_iter(peers.filter_map(|it| self.get(it)?.queueing()));
         let middle = all.len().checked_sub(1).map(|last| last / 2);
         middle.map_or(Duration::ZERO, |middle| *all.select_nth_unstable(middle).1)
     }

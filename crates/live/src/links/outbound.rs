@@ -63,6 +63,7 @@ pub(super) struct Outbound {
 struct Rtt {
     least: Duration,
     smooth: Duration,
+    latest: Duration,
     spread: Duration,
 }
 
@@ -185,13 +186,19 @@ impl Outbound {
         self.rtt.as_ref().map(|rtt| rtt.smooth)
     }
 
+    /// What round trips now take beyond their least. It rises with their average, and falls with the first short one.
+    pub fn queueing(&self) -> Option<Duration> {
+        self.rtt.as_ref().map(|rtt| rtt.smooth.min(rtt.latest).saturating_sub(rtt.least))
+    }
+
     fn sample(&mut self, elapsed: Duration, held: Duration) {
         let sample = elapsed.saturating_sub(held);
-        let first = Rtt { least: elapsed, smooth: sample, spread: sample / 8 };
+        let first = Rtt { least: elapsed, smooth: sample, latest: sample, spread: sample / 8 };
         let rtt = self.rtt.get_or_insert(first);
         // The least decides who is near, so it does not take the peer's word for `held`.
         rtt.least = rtt.least.min(elapsed);
         rtt.spread = (rtt.spread * 3 + rtt.smooth.abs_diff(sample)) / 4;
+        rtt.latest = sample;
         rtt.smooth = (rtt.smooth * 3 + sample) / 4;
     }
 }

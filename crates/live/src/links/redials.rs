@@ -30,7 +30,7 @@ impl Links {
 
     fn start_dial(&mut self, cx: &mut Cx, peer: PeerId, is_scout: bool) {
         let room = if is_scout { self.scout_room() } else { self.dial_room() };
-        if room > 0 && self.is_dial_due(cx.now, peer) {
+        if room > 0 && self.is_dial_due(cx.now, peer) && cx.repair.take_handshake(cx.now) {
             let dial = self.dials.entry(peer).or_default();
             (dial.is_under_way, dial.is_scout) = (true, is_scout);
             self.dials_under_way += 1;

@@ -17,10 +17,10 @@ use rustc_hash::FxHashMap;
 
 use super::View;
 use super::cost::{CostModel, Tuning, quantile};
+use super::need::Need;
 use crate::cx::Cx;
 use crate::links::Links;
 use crate::network::Seat;
-use crate::repair::Repair;
 use crate::signal::Signal;
 use crate::wire::Load;
 use crate::{Epoch, PeerId, Time, bounded};
@@ -47,13 +47,6 @@ const MAX_LINKS_FOR_TRIALS: usize = 200;
 
 /// Even the slowest member has room for this many subscribers.
 pub(super) const MIN_ROOM: usize = 4;
-
-/// Whether a dial to a contact must pass the [gate](Links::pass_gate).
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Need {
-    Planned,
-    Optional,
-}
 
 struct Contact {
     peer: PeerId,
@@ -305,18 +298,13 @@ impl Contacts {
 
     /// Makes a member a contact, or keeps it as one, and links to it.
     pub(super) fn keep(&mut self, cx: &mut Cx, peer: PeerId, view: &View) {
-        self.keep_for(cx, peer, view.links.linger(), Need::Optional, view);
+        self.keep_for(cx, peer, view.links.linger(), None, view);
     }
 
     /// Keeps a member that may become a provider. Where fewer are tried at once, each is let go sooner.
     pub(super) fn keep_on_trial(&mut self, cx: &mut Cx, peer: PeerId, view: &View) {
-        self.keep_for(
-            cx,
-            peer,
-            view.links.linger() * self.trials() as u32 / MAX_TRIALS as u32,
-            Need::Optional,
-            view,
-        );
+        let linger = view.links.linger() * self.trials() as u32 / MAX_TRIALS as u32;
+        self.keep_for(cx, peer, linger, None, view);
     }
 
     /// How many more members of a lane are tried at once for an overloaded provider. The lanes and their members
@@ -341,29 +329,24 @@ impl Contacts {
         }
     }
 
-    fn keep_for(&mut self, cx: &mut Cx, peer: PeerId, linger: Duration, need: Need, view: &View) {
+    fn keep_for(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        linger: Duration,
+        need: Option<Need>,
+        view: &View,
+    ) {
         let lane = self.seat(peer).expect("only members are contacts").lane;
         let until = cx.now + linger;
         match self.by_lane[lane].iter_mut().find(|contact| contact.peer == peer) {
             Some(contact) => contact.until = contact.until.max(until),
             None => self.by_lane[lane].push(Contact { peer, until, drawn_until: Time::ZERO }),
         }
-        let dials = view.can_dial(cx.now, &self.epoch, peer)
-            && (need == Need::Planned
-                || self.is_deserted(lane, view)
-                || view.links.pass_gate(cx, peer, Repair::Dial));
+        let need = || need.unwrap_or_else(|| Need::in_lane(lane, self, view.links));
+        let dials = view.can_dial(cx.now, &self.epoch, peer) && need().pass(cx, peer, view.links);
         let signal = if dials { Signal::Connect } else { Signal::Keep };
         cx.raise(signal(peer, linger));
-    }
-
-    /// True if no contact in a lane is linked or being dialled. A dial to it is then not optional.
-    fn is_deserted(&self, lane: usize, view: &View) -> bool {
-        !self.of_lane(lane).any(|it| view.links.is_live(it) || view.links.is_dialling(it))
-    }
-
-    /// True if the budget would let a dial to a member of this lane go out now.
-    fn affords_dial(&self, cx: &Cx, lane: usize, view: &View) -> bool {
-        cx.repair.allows(cx.now, Repair::Dial) || self.is_deserted(lane, view)
     }
 
     /// Whether a member could serve as a contact now, or is being dialled.
@@ -439,10 +422,9 @@ impl Contacts {
     ) {
         let now = cx.now;
         let mut sample: Vec<_> = self.working_sample(now, lane, view).collect();
-        // To replace a member that has fallen silent is repair. To fill an empty place is not.
-        let need =
-            if self.sample(now, lane).count() < size { Need::Planned } else { Need::Optional };
-        let may_draw = *dials > 0 && (need == Need::Planned || self.affords_dial(cx, lane, view));
+        let has_place = self.sample(now, lane).count() < size;
+        let need = if has_place { Need::Essential } else { Need::in_lane(lane, self, view.links) };
+        let may_draw = *dials > 0 && need.is_affordable(cx);
         if may_draw && (sample.len() < size || cx.rng.random_bool(RENEWAL_CHANCE)) {
             let eligible = self.epoch.lanes().members(lane).iter().copied().filter(|&peer| {
                 self.is_core(peer)
@@ -458,7 +440,7 @@ impl Contacts {
             }
         }
         for &peer in &sample[sample.len().saturating_sub(size)..] {
-            self.keep_for(cx, peer, view.links.linger(), need, view);
+            self.keep_for(cx, peer, view.links.linger(), Some(need), view);
             let contact = self.by_lane[lane].iter_mut().find(|contact| contact.peer == peer);
             let contact = contact.expect("it has just been kept");
             contact.drawn_until = contact.until;
@@ -471,7 +453,7 @@ impl Contacts {
     pub(super) fn stranger(&self, cx: &mut Cx, lane: usize, view: &View) -> Option<PeerId> {
         let now = cx.now;
         let members = self.epoch.lanes().members(lane).iter().copied();
-        let may_dial = self.affords_dial(cx, lane, view);
+        let may_dial = Need::in_lane(lane, self, view.links).is_affordable(cx);
         let strangers = members.filter(|&peer| {
             (may_dial && view.can_dial(now, &self.epoch, peer))
                 || (view.links.is_live(peer) && !self.contains(peer))

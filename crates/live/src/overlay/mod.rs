@@ -7,6 +7,7 @@
 mod advice;
 mod contacts;
 mod cost;
+mod need;
 mod providers;
 mod subscribers;
 

@@ -6,11 +6,13 @@ use crate::timing::HOUSEKEEPING;
 
 const FULL: Conditions = Conditions {
     cpu_share: LEAST_CPU_SHARE,
+    own_queue: Duration::from_secs(1),
+    has_starved_peer: false,
     pieces: 0,
     queueing: Duration::ZERO,
     has_enough_links: false,
 };
-const IDLE: Conditions = Conditions { cpu_share: 1.0, ..FULL };
+const IDLE: Conditions = Conditions { cpu_share: 1.0, own_queue: Duration::ZERO, ..FULL };
 
 impl World {
     /// Leaves repair only its floor. Most round trips take so much longer than their least.
@@ -118,7 +120,7 @@ fn a_third_of_the_links_cannot_feign_a_queue() {
         world.measure(peer, ms(20));
         world.measure(peer, if peer.0 <= 2 { ms(4020) } else { ms(60) });
     }
-    assert_eq!(world.peers.links.queueing(), ms(10));
+    assert_eq!(world.peers.links.queueing((1..7).map(PeerId)), ms(10));
 }
 
 #[test]
@@ -131,4 +133,54 @@ fn while_most_links_are_slow_few_failures_count_and_none_as_withholding() {
     let counted = counted.map(|service| budget.excuse(START, service));
     assert_eq!(counted, [Service::Late, Service::Slow, Service::Slow, Service::Delivered]);
     assert_eq!(budget.excuse(START + ms(2000), Service::Late), Service::Late);
+}
+
+#[test]
+fn even_a_lane_mate_is_seldom_dialled_while_its_handshake_would_time_out() {
+    let dials = |queueing| {
+        let mut world = World::new(16);
+        world.fill_cores(queueing);
+        for peer in (1..16).map(PeerId) {
+            world.peers.links.connect(&mut world.cx, peer, ms(8000));
+        }
+        pick!(world.effects().outputs, crate::Output::Dial(_) => ()).len()
+    };
+    assert_eq!([HOPELESS_QUEUE - NANO, HOPELESS_QUEUE].map(dials), [15, 1]);
+}
+
+#[test]
+fn a_queue_is_forgotten_with_the_first_short_round_trip() {
+    let (mut world, peer) = (World::linked(2), PeerId(1));
+    let queueing = [20, 4020, 30].map(|rtt_ms| {
+        world.measure(peer, ms(rtt_ms));
+        world.peers.links.queueing([peer].into_iter())
+    });
+    assert_eq!(queueing, [ms(0), ms(1000), ms(10)]);
+}
+
+/// The questions that a search may send at once, in floors, unless the budget is ample.
+fn floors(conditions: Conditions) -> Option<f64> {
+    let mut budget = RepairBudget::new(START);
+    budget.review(START, conditions);
+    let room = budget.room(START + BURST, Repair::Search)?;
+    Some((room as f64 / Repair::Search.floor()).round())
+}
+
+#[test]
+fn a_load_tightens_the_budget_only_as_far_as_packets_queue() {
+    let found =
+        [0, 1, 2, 4].map(|it| floors(Conditions { own_queue: it * HARMLESS_QUEUE, ..FULL }));
+    assert_eq!(found, [None, None, Some(5.0), Some(1.0)]);
+}
+
+#[test]
+fn an_idle_node_asks_less_the_longer_its_questions_wait_at_starved_peers() {
+    let behind = |times: u32| Conditions {
+        queueing: times * HARMLESS_QUEUE,
+        has_starved_peer: true,
+        ..IDLE
+    };
+    assert_eq!([1, 2, 100].map(behind).map(floors), [None, Some(5.0), Some(1.0)]);
+    assert_eq!(floors(Conditions { has_starved_peer: false, ..behind(4) }), None);
+    assert_eq!(floors(Conditions { own_queue: 3 * HARMLESS_QUEUE, ..behind(4) }), None);
 }

@@ -103,7 +103,7 @@ impl Live {
     fn tick(&mut self) {
         let now = self.cx.now;
         let is_flowing = self.transfers.is_flowing(now);
-        let lacks_cpu = self.peers.capacity.cpu_share() < 1.0;
+        let lacks_cpu = self.peers.capacity.is_cpu_short() && self.cx.repair.is_very_tight();
         self.egress.on_late_tick(if lacks_cpu { self.lateness() } else { Duration::ZERO });
         self.tick_capacity();
         let capacity = &self.peers.capacity;
@@ -260,14 +260,22 @@ impl Live {
         let Peers { members, links, capacity, .. } = &self.peers;
         let useful = [Purpose::Seed, Purpose::Copy, Purpose::Relay, Purpose::Repair];
         let bytes: u64 = useful.map(|it| self.cx.counters.received_bytes.get(it)).iter().sum();
-        let ceiling = self.overlays.of(members.current_epoch()).link_ceiling();
+        let (now, overlay) = (self.cx.now, self.overlays.of(members.current_epoch()));
+        // Liars can be most of the links by dialling in, but not most of those that chance has picked.
+        let lanes = 0..overlay.contacts().lane_count();
+        let sample = lanes.flat_map(|lane| overlay.contacts().sample(now, lane));
+        let has_starved_peer = links.linked().iter().any(|&it| links.is_short_of_cpu(now, it));
+        let is_needed = has_starved_peer || capacity.cpu_share() < 1.0 || self.cx.repair.is_tight();
+        let queueing = if is_needed { links.queueing(sample) } else { Duration::ZERO };
         let conditions = Conditions {
             cpu_share: capacity.cpu_share(),
             pieces: bytes / PACKET_CHUNK_BYTES as u64,
-            queueing: if self.cx.repair.is_tight() { links.queueing() } else { Duration::ZERO },
-            has_enough_links: links.linked().len() >= ceiling,
+            queueing,
+            own_queue: capacity.downlink_delay(),
+            has_starved_peer,
+            has_enough_links: links.linked().len() >= overlay.link_ceiling(),
         };
-        self.cx.repair.review(self.cx.now, conditions);
+        self.cx.repair.review(now, conditions);
     }
 
     /// Forgets what has been sent of the roots that this node no longer has.

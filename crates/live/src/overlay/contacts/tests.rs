@@ -1,6 +1,7 @@
 use super::*;
 use crate::fixture::*;
 use crate::overlay::tests::{Rig, dialled};
+use crate::repair::Repair;
 
 /// Asks for so many contacts in the rig's lane, and returns who is dialled.
 fn widen(rig: &mut Rig, count: usize) -> Vec<PeerId> {
