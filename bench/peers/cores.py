@@ -3,7 +3,7 @@
 import contextlib
 import os
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -57,16 +57,11 @@ class Cores:
         own = (thread for host in hosts for thread in threads(host))
         self.move(it for it in own if (it / "comm").read_text().strip() == CHECKING_THREAD)
 
-    def leave_to_validators(self, count: int) -> None:
-        """Waits until this process's one child, the testnet, has started so many validators."""
-        for testnet in self.while_running():
-            if sum(map(is_validator, children(testnet))) == count:
-                self.move([*threads(os.getpid()), *threads(testnet)])
-                return
-
-    @staticmethod
-    def while_running() -> Iterator[int]:
-        time.sleep(0.5)
-        while started := children(os.getpid()):
-            yield started[0]
+    def leave_to_validators(self, count: int, has_ended: Callable[[], bool]) -> None:
+        """Waits until the testnet, which is a child of this process, has started so many validators."""
+        while not has_ended():
+            for testnet in children(os.getpid()):
+                if sum(map(is_validator, children(testnet))) == count:
+                    self.move([*threads(os.getpid()), *threads(testnet)])
+                    return
             time.sleep(0.05)

@@ -270,7 +270,7 @@ def measure_swell(case: Case, cores: Cores | None = None) -> Json:
         testnet = pool.submit(compare.measure_swell, [scenario], Path(directory))
         try:
             if cores:
-                cores.leave_to_validators(case.network.hosts)
+                cores.leave_to_validators(case.network.hosts, testnet.done)
             wait_for(testnet, history, "{")
             plan = json.loads((out / "run.json").read_text())["plan"]
             if case.traffic == "tcp":
