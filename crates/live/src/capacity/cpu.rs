@@ -31,7 +31,7 @@ const DOUBLING_SPANS: f64 = 4.0;
 const STARVED_FOR: Duration = Duration::from_millis(1500);
 /// Spare packets are *costly* from this load on, and for so long afterwards. Leaving them out lowers the load, and so do
 /// the driver's longer ticks, so a shorter memory would bring them back with every other block.
-const COSTLY: (f64, Duration) = (0.4, Duration::from_secs(8));
+const COSTLY: (f64, Duration) = (AIMED_LOAD, Duration::from_secs(8));
 /// Optional work shrinks from [`HEAVY_LOAD`] on, and has this share of its budget left at [`FULL_LOAD`]. The floor keeps
 /// the defences against liars working on a host that is always busy.
 pub(crate) const LEAST_SHARE: f64 = 1.0 / 16.0;

@@ -141,9 +141,9 @@ impl Capacity {
         self.cpu.is_short()
     }
 
-    /// True if spare packets would cost time on the CPU, however idle the link is.
+    /// True if the cores have lately been full, so that spare packets would cost time however idle the link is.
     pub fn is_cpu_costly(&self, now: Time) -> bool {
-        self.cpu.is_costly(now) || self.is_cpu_short() || self.cpu_limit().is_some()
+        self.cpu.is_costly(now) || self.is_cpu_short()
     }
 
     /// The share of its budget that optional work may use: 1 while the CPU has room, and a sixteenth when it is full.

@@ -48,7 +48,9 @@ impl Transfers {
                 Quota::when_local(&conditions, self.tuning.quota)
             } else if is_exception && !is_cpu_costly {
                 Quota::default()
-            } else if (env.peers.members.scale() >= CROWDED_SCALE || is_cpu_costly)
+            } else if (env.peers.members.scale() >= CROWDED_SCALE
+                || is_cpu_costly
+                || env.peers.capacity.cpu_limit().is_some())
                 && !conditions.has_withholders
             {
                 self.load.quota(&conditions, QuotaTuning { fill: 0.0, ..self.tuning.quota })

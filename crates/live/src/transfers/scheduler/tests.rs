@@ -462,7 +462,8 @@ fn a_quota_is_raised_for_a_monitor_that_is_short_unless_it_has_a_backlog() {
 
 fn rig_with_cpu_load(load: f64) -> Rig {
     let mut rig = Rig::new();
-    for _ in 0..30 {
+    // The last reports end any shortage of the moment.
+    for load in [load; 30].into_iter().chain([0.1; 4]) {
         rig.world.wait(ms(100));
         let World { cx, peers, .. } = &mut rig.world;
         peers.capacity.on_cpu_load(cx, load, ms(400));
@@ -490,7 +491,7 @@ fn receivers_that_say_more_lift_no_quota_of_seeds_while_the_cpu_is_loaded() {
         });
         seeds.filter(|it| matches!(it.1, PieceId::Chunk(_))).count() >= 120
     };
-    assert_eq!([0.1, 0.6].map(gets_all_seeds), [true, false]);
+    assert_eq!([0.7, 0.9].map(gets_all_seeds), [true, false]);
 }
 
 #[test]
@@ -504,7 +505,7 @@ fn a_block_has_a_quota_while_the_cpu_has_lately_been_loaded_however_idle_the_lin
     };
     // The longer block is an exception, which has no quota on any links.
     for chunks in [32, 8192] {
-        let cases = [(0.1, 0), (0.45, 0), (0.45, 5), (0.45, 10)];
+        let cases = [(0.7, 0), (0.9, 0), (0.9, 5), (0.9, 10)];
         let found = cases.map(|(load, later)| has_quota(load, chunks, later));
         assert_eq!(found, [false, true, true, false], "{chunks} chunks");
     }
