@@ -46,7 +46,7 @@ def series(system: str) -> Iterator[Series]:
         return
     sustained = {it.variant: it.settings for it in series_of(system, 0)}
     for variant, own in VARIANTS[system].items():
-        settings = sustained[own["like"]] | {name: own[name] for name in own if name != "like"}
+        settings = sustained[own["like"]] | {it: own[it] for it in own.keys() - {"like", "label"}}
         yield Series(system, variant, PEERS[system]["workload"], 0, settings)
 
 
@@ -87,7 +87,8 @@ def table(rows: list[Json]) -> Iterator[str]:
     yield "|--:|--:|---|---|---|---|---|"
     groups: dict[tuple[int, int, str, str], dict[int, list[Json]]] = {}
     for row in rows:
-        name = row.get("name") or LABELS[row["system"]]
+        variant = VARIANTS.get(row["system"], {}).get(row["variant"], {})
+        name = row.get("name") or variant.get("label") or LABELS[row["system"]]
         group = groups.setdefault((row["network"]["hosts"], row["cores"], row["traffic"], name), {})
         group.setdefault(row["network"]["seed"], []).append(row)
     for key, seeds in sorted(groups.items()):
