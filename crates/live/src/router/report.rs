@@ -240,9 +240,9 @@ impl Live {
         self.transfers.affordable_delay(self.cx.now, env!(self)).min(self.egress.burst_time())
     }
 
-    /// True if the next piece of a live block would have to wait for the uplink's pace.
-    pub fn is_uplink_full(&self) -> bool {
-        !self.egress.has_room(self.cx.now, crate::egress::Pace::Live)
+    /// True while pieces wait for the pace of the uplink, or of this node's seeds. A driver that sleeps long slows them.
+    pub fn is_pacing(&self) -> bool {
+        !self.egress.has_room(self.cx.now, crate::egress::Pace::Live) || self.transfers.is_seeding()
     }
 
     /// The median of the least round trips to the validators that have a link.

@@ -90,11 +90,11 @@ impl Ticker {
                 < std::mem::replace(&mut self.traffic, (datagrams, real)).1
                     + 2 * self.tick.max(driver.tick);
         let is_helped = driver.transport.helpers.is_active();
-        // Even sparse traffic gathers then. Pieces that wait for the uplink's pace would leave it idle in so long a tick.
+        // Even sparse traffic gathers then. A pace allows only a few milliseconds of pieces in each turn, however long the tick.
         if self.gathers(driver)
             && real < self.traffic.1 + 2 * self.for_crowding
             && !(is_helped || driver.transport.is_buffer_tight(time))
-            && !driver.swarm().live().is_uplink_full()
+            && !driver.swarm().live().is_pacing()
         {
             return Some(self.for_crowding);
         }

@@ -472,29 +472,6 @@ fn rig_with_cpu_load(load: f64) -> Rig {
 }
 
 #[test]
-fn receivers_that_say_more_lift_no_quota_of_seeds_while_the_cpu_is_loaded() {
-    let gets_all_seeds = |load| {
-        let (mut rig, block) = (rig_with_cpu_load(load), Sample::new(SLOT, 64).mine_in(SLOT + 50));
-        rig.world.begin_slot(SLOT + 50);
-        rig.publish(&block);
-        let (quota, tuning) = (Some(1.1), crate::Tuning::default());
-        let quota =
-            crate::transfers::quota::Quota { relays: quota, seeds: quota, needed_seeds: None };
-        let own = rig.transfers.memory.get_mut(block.id()).unwrap();
-        own.limit_to_quota(quota, (tuning.quota, tuning.limit));
-        for peer in (1..16).map(PeerId) {
-            rig.call(|it, cx, env| it.on_more(cx, peer, block.id(), env));
-        }
-        let seeds = (0..20).flat_map(|_| {
-            rig.tick_after(ms(25));
-            rig.drain(Pace::Seed)
-        });
-        seeds.filter(|it| matches!(it.1, PieceId::Chunk(_))).count() >= 120
-    };
-    assert_eq!([0.7, 0.9].map(gets_all_seeds), [true, false]);
-}
-
-#[test]
 fn a_block_has_a_quota_while_the_cpu_has_lately_been_loaded_however_idle_the_links_are() {
     let has_quota = |load, chunks, seconds_later| {
         let mut rig = rig_with_cpu_load(load);

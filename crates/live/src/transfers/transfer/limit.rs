@@ -255,11 +255,10 @@ impl Transfer {
         if sample.contains(&peer) && !self.label.is_items() {
             limit.askers.insert(peer.0);
         }
-        // On full links or cores, chunks wait in queues, so receivers say More though enough are on their way. More seeds would
+        // On full links chunks wait in queues, so receivers say More though enough are on their way. More seeds would
         // only lengthen those queues. If seeds are truly short, the limit still rises once the block is overdue.
-        let is_full = live.link_quotas.is_some_and(|it| it.are_links_full(contacts.lane_count()))
-            || (limit.is_quota && env.peers.capacity.is_cpu_costly(now));
-        let is_queued = is_full && !env.peers.scores.has_withholders(now);
+        let is_queued = live.link_quotas.is_some_and(|it| it.are_links_full(contacts.lane_count()))
+            && !env.peers.scores.has_withholders(now);
         if f64::from(limit.askers.len()) > limit.tuning.askers * sample.len() as f64 && !is_queued {
             if seeder.is_lean() {
                 limit.short_since.get_or_insert(now);
