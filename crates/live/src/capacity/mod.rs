@@ -19,6 +19,7 @@
 //! | `trains` | the padding that goes out, and what peers may ask for |
 //! | `grants` | each peer's share of the downlink |
 //! | `cpu` | the most that the node claims of its link, if its cores carry less, and whether it is starved |
+//! | `stalls` | how long the host stops the node at a time |
 //! | `queries` | what other parts are told: the estimates, the delays and the rate at which to send |
 //!
 //! This part owns both estimates and all grants. It knows other parts only by a [`View`].
@@ -37,6 +38,7 @@ mod prober;
 mod queries;
 mod sharing;
 mod socket;
+mod stalls;
 #[cfg(test)]
 mod tests;
 mod trains;
@@ -51,6 +53,7 @@ use self::grants::Grants;
 use self::prober::{MAX_HELPERS, Prober};
 pub(crate) use self::socket::BEHIND_FOR;
 use self::socket::SocketRoom;
+use self::stalls::Stalls;
 pub(crate) use self::trains::PADDED_BYTES;
 use self::trains::Trains;
 use crate::cx::Cx;
@@ -195,6 +198,7 @@ pub(crate) struct Capacity {
     gauges: [Gauge; 2],
     grants: Grants,
     cpu: Cpu,
+    stalls: Stalls,
     socket: SocketRoom,
     ceiling: DownlinkCeiling,
     /// Into how many parts that is divided for peers' trains.
@@ -236,6 +240,7 @@ impl Capacity {
             ],
             grants: Grants::new(tuning),
             cpu: Cpu::new(),
+            stalls: Stalls::default(),
             socket: SocketRoom::default(),
             ceiling: DownlinkCeiling::new(config.max_down),
             parts: MAX_HELPERS,
@@ -405,6 +410,11 @@ impl Capacity {
         let farthest = view.contacts.iter().filter_map(|contact| contact.rtt).max();
         self.is_local = farthest.is_some_and(|rtt| rtt < LOCAL_RTT);
         self.cpu.on_timer(now, view.lateness);
+        // Under lasting load the blocks that this node relays would wait behind a longer queue of seeds.
+        match view.is_loaded {
+            true => self.stalls = Stalls::default(),
+            false => self.stalls.on_timer(now, view.lateness),
+        }
         for gauge in &mut self.gauges {
             gauge.controller.set_starved(self.cpu.is_starved(now));
             gauge.controller.on_block(view.live_block_bytes, self.is_local);

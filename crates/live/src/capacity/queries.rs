@@ -85,6 +85,11 @@ impl Capacity {
         self.down().queue > STANDING_QUEUE || self.down().is_dropping
     }
 
+    /// How long the host is expected to stop this node at a time.
+    pub fn expected_stall(&self, now: Time) -> Duration {
+        self.stalls.expected(now)
+    }
+
     /// True if another flow, such as TCP's, keeps the downlink's queue full.
     pub fn is_downlink_shared(&self) -> bool {
         self.down().controller.state() == State::Compete

@@ -87,6 +87,8 @@ pub(crate) struct Egress {
     queue: Bucket,
     /// How late the driver now wakes for lack of CPU. Every pace may queue that much more.
     late_by: Duration,
+    /// How long the host stops the driver at a time. The queue of seeds outlasts that.
+    stall: Duration,
     /// The operator's limit on the uplink, in bytes a second.
     ceiling: Option<f64>,
     /// The queue that there would be if the uplink carried that. Pieces that keep the other full would stop a train.
@@ -117,7 +119,9 @@ impl Egress {
                 (self.queue.free_at().max(self.scavenger.free_at()), self.tuning.scavenger_queue_ms)
             }
         };
-        (free_at, millis(most_ms) + self.late_by)
+        let least =
+            if pace == Pace::Seed { self.stall + self.burst_time() } else { Duration::ZERO };
+        (free_at, least.max(millis(most_ms) + self.late_by))
     }
 
     /// True while a cap governs how this block is sent, so that its account must stay.
@@ -273,6 +277,7 @@ impl Egress {
             tuning,
             queue: Bucket::new(send_rate, Duration::ZERO),
             late_by: Duration::ZERO,
+            stall: Duration::ZERO,
             ceiling: None,
             ceiling_queue: Bucket::new(send_rate, Duration::ZERO),
             control: Control::new(now, send_rate),
@@ -304,6 +309,11 @@ impl Egress {
     /// otherwise use a quarter of its uplink, and the backlog that this leaves keeps the cores full.
     pub fn on_late_tick(&mut self, lateness: Duration) {
         self.late_by = (3 * self.late_by + (2 * lateness).min(MAX_LATE_QUEUE)) / 4;
+    }
+
+    /// Everybody waits for a proposer, so its uplink must stay busy while the host stops it for this long.
+    pub fn expect_stalls(&mut self, stall: Duration) {
+        self.stall = stall;
     }
 
     /// Takes in what the uplink is believed to carry, and the queue in front of it.

@@ -705,3 +705,22 @@ fn a_driver_that_wakes_late_for_lack_of_cpu_still_fills_the_uplink() {
     assert!((0.95..1.02).contains(&used_share(gap / 2)));
     assert!(used_share(Duration::ZERO) < 0.3, "the longer queue must end with the shortage");
 }
+
+#[test]
+fn seeds_fill_the_uplink_of_a_host_that_stalls_and_relays_keep_their_short_queue() {
+    let (mut rig, stall) = (Rig::new(RATE), ms(40));
+    rig.egress.expect_stalls(stall);
+    let mut used_share = |pace| {
+        let mut bytes = 0;
+        for _ in 0..100 {
+            rig.wait(stall, true);
+            while rig.egress.has_room(rig.world.now(), pace) {
+                rig.piece(OTHER, PIECE_BYTES);
+                bytes += PIECE_BYTES;
+            }
+        }
+        bytes as f64 / RATE / (100 * stall).as_secs_f64()
+    };
+    assert!((0.99..1.02).contains(&used_share(Pace::Seed)));
+    assert!(used_share(Pace::Live) < 0.4);
+}

@@ -107,6 +107,7 @@ impl Live {
         self.egress.on_late_tick(if lacks_cpu { self.lateness() } else { Duration::ZERO });
         self.tick_capacity();
         let capacity = &self.peers.capacity;
+        self.egress.expect_stalls(capacity.expected_stall(now));
         self.egress.update(now, capacity.send_rate(), is_flowing);
         self.holders.set_upkeep_rate(now, self.egress.upkeep_rate());
         self.egress.steer_scavenger(now, capacity.scavengers_uplink(), capacity.uplink_delay());

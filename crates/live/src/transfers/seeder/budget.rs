@@ -92,6 +92,8 @@ pub(super) struct Budget {
     limit: f64,
     review_at: Time,
     bucket: Bucket,
+    /// The pace is saved up for this much longer, so that the uplink's queue is full again after a stall of the host.
+    stall: Duration,
 }
 
 /// The margin that replaces a lost one, once the uplink is shown to work again.
@@ -149,6 +151,7 @@ impl Budget {
             awaits_news: false,
             limit: 0.0,
             review_at: now,
+            stall: Duration::ZERO,
             bucket: Bucket::new(pace, 2 * STEP),
         }
     }
@@ -176,6 +179,10 @@ impl Budget {
         if self.spent == 0.0 {
             self.carried = rate;
         }
+    }
+
+    pub fn expect_stalls(&mut self, stall: Duration) {
+        self.stall = stall;
     }
 
     pub fn is_losing(&self) -> bool {
@@ -297,7 +304,7 @@ impl Budget {
         if matches!(id, PieceId::Chunk(_)) {
             self.window.on_chunk(due_at);
         }
-        self.bucket.spend(now, bytes);
+        self.bucket.spend(now.before(self.stall), bytes);
     }
 
     /// How many chunks the allowance has beyond k for each of two entries.

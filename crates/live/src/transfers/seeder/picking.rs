@@ -42,6 +42,7 @@ impl Seeder {
             return None;
         }
         self.budget.note_carried(env.peers.capacity.uplink_load());
+        self.budget.expect_stalls(env.peers.capacity.expected_stall(now));
         let contacts = env.overlays.of(&self.epoch).contacts();
         let need = if self.is_lifted { self.layout.k() } else { self.needed.min(self.layout.k()) };
         self.blocked_until = self.budget.ready_at(now, need, || {
