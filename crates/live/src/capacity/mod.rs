@@ -446,8 +446,7 @@ impl Capacity {
         let is_searching = may_search && self.prober.is_searching(uplink);
         self.is_reserved = (view.is_proposing || is_busy) && !is_searching;
         if self.is_reserved {
-            self.trains.stop();
-            self.prober.interrupt(now, &mut self.gauges);
+            self.prober.interrupt(now, &mut self.gauges, &mut self.trains);
         } else {
             self.prober.tick(cx, view.contacts, &mut self.gauges, &mut self.trains);
         }

@@ -140,9 +140,13 @@ impl Prober {
     }
 
     /// Gives up the train that is under way. It will be sent again.
-    pub fn interrupt(&mut self, now: Time, gauges: &mut [Gauge; 2]) {
-        if let Some(trial) = self.trial.take() {
-            gauges[trial.direction as usize].restart(now);
+    pub fn interrupt(&mut self, now: Time, gauges: &mut [Gauge; 2], trains: &mut Trains) {
+        trains.stop();
+        let Some(trial) = self.trial.take() else { return };
+        let gauge = &mut gauges[trial.direction as usize];
+        gauge.restart(now);
+        if trial.direction == Direction::Up {
+            trains.on_wasted(now, trial.bytes / gauge.controller.rate());
         }
     }
 

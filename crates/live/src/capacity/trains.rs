@@ -194,6 +194,12 @@ impl Trains {
         self.running.insert(Some(peer), train);
     }
 
+    /// This node's own train, of so many seconds of the uplink, will be sent again. The minute has room for only
+    /// one of its own, so the wasted one is paid from the peers' share.
+    pub fn on_wasted(&mut self, now: Time, cost_s: f64) {
+        self.last_minute.iter_mut().for_each(|it| it.count(now, cost_s));
+    }
+
     pub fn stop(&mut self) {
         self.running.clear();
     }

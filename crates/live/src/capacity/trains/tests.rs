@@ -179,3 +179,16 @@ fn no_shape_of_request_draws_more_than_the_allowance() {
         assert!(ms(1) * packets <= allowed, "{packets} packets, at {rate} for {span:?}");
     }
 }
+
+#[test]
+fn an_own_train_that_was_wasted_leaves_the_peers_less_of_its_minute() {
+    let mut rig = Rig::new();
+    rig.trains.set_many_peers(START, true);
+    rig.cx.now = START + FIRST_PROBES;
+    let half_s = MINUTE_SHARE * MINUTE.as_secs_f64() / 2.0;
+    let train = (RATE, Duration::ZERO, seconds(1.2 * half_s));
+    rig.trains.on_wasted(rig.cx.now, half_s);
+    assert!(!rig.ask(PEER, train, 1.0));
+    rig.cx.now = rig.cx.now + MINUTE + 2 * SECOND;
+    assert!(rig.ask(PEER, train, 1.0));
+}
