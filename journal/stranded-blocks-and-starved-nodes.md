@@ -74,7 +74,7 @@ In 2 of 6 runs of `proposers/sixteen` on 25 machines, one block reached nobody u
 All of a fast proposer's seeds leave within a round trip. On idle links [the budget](../crates/live/src/transfers/seeder/budget.rs) keeps back 1.08 times the need, which leaves almost nothing for control and waste. Under load it presumes that the uplink carries what it has just carried, and keeps nothing back.
 In the traces of the three stalled blocks under load, 1,417 to 1,422 of the 1,422 chunks left within 50 ms. Only 10 to 20 a second followed, until the cap had ended. One of those proposers also sent all 1,422 of each of its three healthy blocks within 110 ms.
 
-**It is not mended.** The bytes are gone before anything shows the loss, so no rule that waits for evidence can help. A reserve must leave k chunks, so about 1.15 times the block at most may go before any acknowledgement. That makes the last seeds of every healthy block wait for an acknowledgement, and needs measuring on all the loaded scenarios.
+**It was mended later, by [a window](a-window-for-seeds.md).** The bytes are gone before anything shows the loss, so no rule that waits for evidence can help. A reserve must leave k chunks, so about 1.15 times the block at most may go before any acknowledgement. That makes the last seeds of every healthy block wait for an acknowledgement, and needs measuring on all the loaded scenarios.
 
 ## Not attempted
 
