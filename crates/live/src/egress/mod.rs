@@ -62,8 +62,9 @@ tunable! {
 /// Splitting a piece for a narrow path adds less than one part in this many.
 const FRAGMENT_PART: usize = 8;
 
-/// Late wake-ups lengthen the queue by this much at most. Routers that hold less are rare.
-const MAX_LATE_QUEUE: Duration = Duration::from_millis(60);
+/// Late wake-ups lengthen the queue by at most this long, and so many bytes. A turn that sends as much has paid for
+/// itself, and longer bursts cost a nearly full link more in loss than they gain.
+const MAX_LATE_QUEUE: (Duration, f64) = (Duration::from_millis(60), 90_000.0);
 
 /// How hard a piece may press on the uplink.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -308,7 +309,9 @@ impl Egress {
     /// Takes in how late a tick has run for lack of CPU. A thread that waits 50 ms for a core at each turn would
     /// otherwise use a quarter of its uplink, and the backlog that this leaves keeps the cores full.
     pub fn on_late_tick(&mut self, lateness: Duration) {
-        self.late_by = (3 * self.late_by + (2 * lateness).min(MAX_LATE_QUEUE)) / 4;
+        let (most, most_bytes) = MAX_LATE_QUEUE;
+        let most = crate::scaled(most, (most_bytes / self.queue.earned_in(most) as f64).min(1.0));
+        self.late_by = (3 * self.late_by + (2 * lateness).min(most)) / 4;
     }
 
     /// Everybody waits for a proposer, so its uplink must stay busy while the host stops it for this long.

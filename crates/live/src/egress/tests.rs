@@ -724,3 +724,12 @@ fn seeds_fill_the_uplink_of_a_host_that_stalls_and_relays_keep_their_short_queue
     assert!((0.99..1.02).contains(&used_share(Pace::Seed)));
     assert!(used_share(Pace::Live) < 0.4);
 }
+
+#[test]
+fn late_wake_ups_add_only_a_short_burst_on_a_fast_uplink() {
+    let mut rig = Rig::new(12.5 * RATE);
+    let room = |rig: &Rig| rig.egress.room_bytes(rig.world.now(), OTHER, Pace::Live) as f64;
+    let usual = room(&rig);
+    (0..100).for_each(|_| rig.egress.on_late_tick(ms(100)));
+    assert!((0.99..=1.0).contains(&((room(&rig) - usual) / MAX_LATE_QUEUE.1)));
+}
