@@ -16,10 +16,16 @@ SHARES = (0.5, 0.9, 0.99, 1.0)
 
 def stages(folder: Path) -> dict[str, list[float]]:
     """Each stage's seconds, for every pair whose client got its block."""
-    lines = (line for path in folder.rglob("history-*.jsonl") for line in path.read_text().splitlines())
+    lines = (
+        line for path in folder.rglob("history-*.jsonl") for line in path.read_text().splitlines()
+    )
     events = sorted(map(json.loads, lines), key=lambda it: -it["t_s"])
     blocks = {it["root"]: it for it in events if it["event"] == "pub_root"}
-    read = {(it["root"], it["node"]): it["t_s"] for it in events if it["event"] == "get_end" and "available" in it["answer"]}
+    read = {
+        (it["root"], it["node"]): it["t_s"]
+        for it in events
+        if it["event"] == "get_end" and "available" in it["answer"]
+    }
     found: dict[str, list[float]] = {}
     for it in (it for it in events if it["event"] == "timing"):
         block, read_s = blocks.get(it["root"]), read.get((it["root"], it["node"]))
@@ -44,4 +50,7 @@ if __name__ == "__main__":
     print(f"{'seconds':20}", *(f"{share:6.0%}" for share in SHARES))
     for name, values in stages(Path(sys.argv[1])).items():
         values.sort()
-        print(f"{name:20}", *(f"{values[math.ceil(share * len(values)) - 1]:6.3f}" for share in SHARES))
+        print(
+            f"{name:20}",
+            *(f"{values[math.ceil(share * len(values)) - 1]:6.3f}" for share in SHARES),
+        )
