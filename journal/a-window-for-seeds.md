@@ -16,9 +16,9 @@ A proposer in Singapore clears a window in about 0.11 s. With the outage, the ne
 ## The rule
 
 Seeds that are *exposed* take at most three quarters of the slack. [The specification](../docs/protocol.md#9-the-proposers-cap) has the terms.
-`faults/a-proposers-short-outage` on the seeds 11 to 30 took 0.46 to 1.14, with a mean of 0.71. Fifteen seeds were within 0.8. Every seed that we ran before took 6.4.
+`faults/a-proposers-short-outage` on the seeds 11 to 30 took 0.46 to 1.26, with a mean of 0.73. Fourteen seeds were within 0.8. Every seed that we ran before took 6.4.
 
-What each part gains, by turning it off, on the seeds 21 to 24. This table and the 20 seeds were taken before a seed's due time counted the uplink's queue.
+What each part gains, by turning it off, on the seeds 21 to 24. This table, and the next but for its first and fourth rows, were taken before a seed's due time counted the uplink's queue.
 
 | turned off | the four seeds |
 |---|---|
@@ -60,7 +60,7 @@ Then we forgot that 530 chunks wait 13 ms in the uplink's queue. A header that l
 | the window's share of the slack | full links | one outage: mean of six seeds | two outages |
 |---|--:|--:|---|
 | 0.8 | 0.326 | 0.79 | 1.7 to 6.3 |
-| **0.75, with the queue counted** | 0.338 | about 0.7 | 1.25 to 2.2 |
+| **0.75, with the queue counted** | 0.338 | 0.73 on 20 seeds | 1.25 to 2.2 |
 | 0.7 | 0.340 | 0.69 | 1.0 to 2.5 |
 
 So full links pay about 0.02 s. Large blocks pay nothing, since their margin is smaller than the window. Of 250 scenarios, 213 ran bit for bit as before.
