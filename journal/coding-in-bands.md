@@ -3,7 +3,7 @@
 **The problem.** At 5 Gbit/s a 16 MB block has 51 ms from upload to download, and coding took 50 of them. More threads did not help.
 Each thread took whole columns: 64 bytes of every chunk, 1,408 bytes apart. A block has only 22 columns, each thread needed a work area of 2 MB, and lists of all rows were built for each on one thread.
 
-**Decision.** A block is coded in three passes over its own memory ([`bands.rs`](../crates/codec/src/code/bands.rs)). The code and the roots are the same.
+**Decision.** A block is coded in three passes over its own memory ([`encoding.rs`](../crates/codec/src/code/encoding.rs), [`bands.rs`](../crates/codec/src/code/bands.rs)). The code and the roots are the same.
 The old way remains for a draft's holes, where each strip has other rows missing.
 
 Figures are milliseconds for 16 MB, from `cargo bench -p swell-codec --features batch-hashing -- 16`. *EPYC* is a quiet 32-core VM with AVX2 only. *Xeon* has GFNI and AVX-512, and was busy with other work.

@@ -56,6 +56,6 @@ The compression probe was not among the larger costs of any profile.
 ## What bounds them now
 
 Of the EPYC's 7.3 CPU-ms a MB, coding has 2.5, saving to memory 0.7 and HTTP 0.4. Saving is nearly all the kernel's, which finds and fills pages of 4 kB. On a real disk it took 0.3.
-The next step is to do a rebuild's first pass while its chunks arrive, as an encoding now does.
+The next step is to do a rebuild's first pass while its chunks arrive, as an encoding now does. A decoding cannot, and [begins in another way](decoding-before-the-last-chunk.md).
 
 In `full-blocks` with 32 validators a node took 339 and 358 CPU-ms for a block, under a profiler, and 142 MB at most. Coding, HTTP and the disk were about 60 of that, and the network thread the rest.

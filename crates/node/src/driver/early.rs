@@ -102,6 +102,8 @@ struct Watched {
     batch: usize,
     /// True once the time to begin decoding has come, whether or not it began.
     is_decided: bool,
+    /// True if it had just the first originals then, as from a lone peer. The rest will probably follow them.
+    is_in_order: bool,
     early: Option<Early>,
 }
 
@@ -141,13 +143,18 @@ impl Watched {
         if left > hidden.max(FEW_LATE).min(most).next_power_of_two().min(1 << most.ilog2()) {
             return None;
         }
+        let chunks = arrivals.chunks(self.block)?;
         self.is_decided = true;
+        self.is_in_order = chunks.iter().all(|chunk| (chunk.index() as usize) < count);
+        if self.is_in_order {
+            return None;
+        }
         if MIN_PART_HIDDEN * (left as f64) < meanwhile {
             // Otherwise a pace from a time of shortage would never be measured again.
             pace.learn(FIRST_PACE.min(pace.get()));
             return None;
         }
-        arrivals.chunks(self.block).map(Vec::from)
+        Some(chunks.to_vec())
     }
 }
 
@@ -179,6 +186,7 @@ impl EarlyRebuilds {
                 latest: None,
                 batch: 0,
                 is_decided: false,
+                is_in_order: false,
                 early: None,
             });
         }
@@ -205,9 +213,9 @@ impl EarlyRebuilds {
                 rebuilder: Rebuilder::new(commitment, pool.clone()),
                 permit: self.permits.clone(),
             };
-            if arrivals.expects_originals(block) {
+            if watched.is_in_order || arrivals.expects_originals(block) {
                 let is_long = commitment.layout().block_bytes() >= MIN_ENCODED_BYTES;
-                if self.may_encode && is_long && watched.first.is_some() {
+                if (self.may_encode || watched.is_in_order) && is_long && watched.first.is_some() {
                     let early = watched.early.get_or_insert_with(begin);
                     early.rebuilder.advance(|indexes| arrivals.range(block, indexes));
                 }

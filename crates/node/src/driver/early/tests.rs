@@ -15,6 +15,7 @@ struct Net {
     chunks: Vec<Chunk>,
     /// How many have come, for each slot that is arriving.
     counts: Vec<usize>,
+    is_fast_and_local: bool,
 }
 
 impl Arrivals for Net {
@@ -23,7 +24,7 @@ impl Arrivals for Net {
     }
 
     fn expects_originals(&self, _: BlockId) -> bool {
-        self.chunks[0].index() == 0
+        self.is_fast_and_local
     }
 
     fn range(&self, block: BlockId, indexes: Range<u32>) -> Option<Vec<Chunk>> {
@@ -46,8 +47,10 @@ impl Rig {
     /// The chunks of so many slots come in order, from the index `first` on.
     fn new(slots: u64, first: u32) -> Self {
         let chunks = (first..first + BLOCK.commitment().layout().k()).map(|it| BLOCK.chunk(it));
-        let (net, mut early) =
-            (Net { chunks: chunks.collect(), counts: Vec::new() }, EarlyRebuilds::new(2));
+        let (net, mut early) = (
+            Net { chunks: chunks.collect(), counts: Vec::new(), is_fast_and_local: false },
+            EarlyRebuilds::new(2),
+        );
         (0..slots).for_each(|slot| early.watch(id(slot), BLOCK.commitment()));
         Self { early, pool: pool("test", 1, 0).unwrap().into(), net, now: Instant::now() }
     }
@@ -135,6 +138,7 @@ fn a_pace_from_a_time_of_shortage_is_forgotten() {
 #[test]
 fn originals_are_encoded_as_they_come_and_few_rebuilds_hold_memory() {
     let mut rig = Rig::new(4, 0);
+    rig.net.is_fast_and_local = true;
     assert!(rig.advance(&[0; 4]).is_empty());
     assert_eq!(rig.advance(&[2000; 4]), [0, 1]);
     let waits_for_the_pool = rig.early.take(id(0));
@@ -144,4 +148,12 @@ fn originals_are_encoded_as_they_come_and_few_rebuilds_hold_memory() {
     rig.assert_ends_well(2);
     rig.advance(&[]);
     assert_eq!(Arc::strong_count(&rig.early.permits), 1);
+}
+
+#[test]
+fn originals_that_have_come_in_order_are_encoded_and_not_decoded() {
+    let mut rig = Rig::new(1, 0);
+    assert_eq!(rig.left_at_start(1, gap_for(90)), Some(128));
+    assert_eq!(rig.early.pace.get(), FIRST_PACE, "no decoding has been timed");
+    rig.assert_ends_well(0);
 }
