@@ -6,7 +6,7 @@
 
 **Cause.** A mark named that file by its creation time alone.
 
-**Fix.** A stamp beside the file has its name, and its change time after a node's last write. Whoever finds another time draws a new name, which inherits nothing. So does whoever finds the file damaged: the test of this fix zeroed its sectors beneath the file system.
+**Fix.** A stamp beside the file has its name, and its change time after a node's last write. Whoever finds another time draws a new name, which inherits nothing. So does whoever finds the file damaged: the test of this fix zeroed its sectors beneath the file system. It also unmounted the volume for one signature, so a node that finds another file at the path now adds a byte to the earlier one. That fails if the volume takes no writes.
 
 A serial number in the file and the mark would not do. A slot is claimed before it is signed, so a copy from between the two has the mark's number, and lacks the signature.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The damage takes the block's claim too, so the ledger has no entry for it. [W216](bug-W216-an-archive-denied-a-damaged-block.md) mended only blocks that still have one.
 
-**Fix.** The feed's log is another file, and names each block for the archive's term. At a start, the feed's thread lists those that the disk lacks. Gets, headers, `/custody` and their slots' lists say "ask again" until they are back or their entries are over.
+**Fix.** The feed's log is another file, and names each block for the archive's term. At a start, the feed's thread lists those whose bytes or header the disk lacks. At first it looked only for the bytes, which the test of this fix showed with a chain that repeats them. Gets, headers, `/custody` and their slots' lists say "ask again" until they are back or their entries are over.
 
 The claim cannot be restored, since the log has no signature. To doubt every root after any hole in a segment would have ended *missing* for a whole term, and would not notice a deleted segment.
 

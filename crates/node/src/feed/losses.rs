@@ -15,6 +15,11 @@ pub struct Losses {
     shown: Arc<Mutex<LostBlocks>>,
 }
 
+/// True if the disk lacks a block's bytes, or its header. Another slot or a supply may have the same bytes.
+fn is_lacking(store: &Store, block: BlockId) -> bool {
+    !store.is_whole(block.root) || !store.may_have_block(block)
+}
+
 impl Losses {
     pub fn new() -> Self {
         Self { blocks: Vec::new(), shown: Arc::new(LostBlocks::Unread.into()) }
@@ -27,7 +32,7 @@ impl Losses {
     /// Takes the log of earlier processes. Custody itself knows of all that is lost while it runs.
     pub fn find(&mut self, log: Option<&FeedLog>, store: &Store) {
         let lost = |entry| match entry {
-            FeedEntry::Block { block, .. } if !store.is_whole(block.root) => Some(block),
+            FeedEntry::Block { block, .. } if is_lacking(store, block) => Some(block),
             _ => None,
         };
         self.blocks = log.into_iter().flat_map(FeedLog::entries).filter_map(lost).collect();
@@ -38,8 +43,7 @@ impl Losses {
     pub fn review(&mut self, store: &Store, chain: &Chain) {
         let count = self.blocks.len();
         self.blocks.retain(|&block| {
-            !store.is_whole(block.root)
-                && !is_deleted(block, chain, |it| store.has_deleted_block(it))
+            is_lacking(store, block) && !is_deleted(block, chain, |it| store.has_deleted_block(it))
         });
         if self.blocks.len() < count {
             self.show();

@@ -57,6 +57,13 @@ impl Places<'_> {
         named.as_ref().or_else(of_service).or(of_key.as_ref()).map(|folder| self.path(folder))
     }
 
+    /// A follower's folder of records: wherever an earlier process has made it, or else where a second file would be.
+    pub fn folder(&self) -> Option<PathBuf> {
+        let Folders { named, of_services, of_key, .. } = self.folders;
+        let mut all = named.iter().chain(of_services).chain(of_key).map(|folder| self.path(folder));
+        all.find(|path| path.is_dir()).or_else(|| self.second())
+    }
+
     /// True if it is a fault to have no [second](Self::second) file.
     pub fn is_second_expected(&self) -> bool {
         self.folders.is_from_config

@@ -142,7 +142,7 @@ impl GuardSettings {
     ) -> GuardFiles {
         if !config.upstreams.is_empty() {
             let name = format!("supplied-{}-{}", &network.key[..8], network.id);
-            let folder = Places { name, ..self.places(network) }.second();
+            let folder = Places { name, ..self.places(network) }.folder();
             folder.into_iter().for_each(|folder| store.keep_pins_apart(folder));
             return GuardFiles::default();
         }

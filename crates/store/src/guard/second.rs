@@ -168,6 +168,12 @@ impl SecondGuard {
             file.forget_cache();
         }
         let (found, mut state) = (guard.read(&*file)?, guard.lock());
+        if !is_first_read && file.id() != guard.id() {
+            // The earlier file may return, as with its volume. It will lack signatures that voters know by its name, so
+            // it must no longer match its stamp.
+            let spoil = |old: Arc<dyn File>| old.write_at(old.bytes()?, &[0]).and(old.sync());
+            guard.file().and_then(spoil).ok();
+        }
         if found.is_in_doubt {
             // A disk that loses sectors does not move the change time.
             self.place.stamp.forget();
@@ -357,6 +363,21 @@ mod tests {
         file.write_at(0, &vec![0; file.bytes().unwrap() as usize]).unwrap();
         assert_eq!(first.name(), name);
         assert_ne!(open(folder.path()).name(), name);
+    }
+
+    #[test]
+    fn a_file_that_was_away_for_a_signature_loses_its_name_and_keeps_its_slots() {
+        let host = tempfile::tempdir().unwrap();
+        let [folder, away] = ["guard", "away"].map(|name| host.path().join(name));
+        let first = open(&folder);
+        sign(&first, 1, 1).unwrap();
+        let name = first.name();
+        fs::rename(&folder, &away).unwrap();
+        sign(&first, 2, 1).unwrap();
+        fs::remove_dir_all(&folder).unwrap();
+        fs::rename(&away, &folder).unwrap();
+        let later = open(&folder);
+        assert!(later.name() != name && later.is_used(1) && sign(&later, 3, 1).is_ok());
     }
 
     #[test]
