@@ -12,4 +12,4 @@ Counting no false deletion in the first place would not do: a false jump that la
 
 **Test.** `tests/run --bug W244`, and `a_follower_that_starts_during_a_replay_…`.
 
-**Cost.** If all its upstreams run 0.2.0 and have deleted blocks of a false told slot, a follower's feed has needless outages until one is upgraded.
+**Cost.** A follower now shares its upstreams' needless outages after a lasting false slot: [W300](bug-W300-outages-after-a-lasting-false-slot.md). If they all run 0.2.0, those last until one is upgraded.

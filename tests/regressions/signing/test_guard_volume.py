@@ -34,7 +34,7 @@ def signs_again(net):
 @pytest.mark.bug("S49")
 @pytest.mark.nightly
 def test_a_restored_guard_volume_inherits_no_mark(network, trigger):
-    """The volume's snapshot is of a stopped node. In the control the file is copied back instead."""
+    """The snapshot is of a stopped node. In the control the file is copied back instead."""
     net, image, guard = with_guard_volume(network)
     net[0].stop()
     (second,) = guard.glob("signed-*")

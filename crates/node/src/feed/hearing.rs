@@ -29,13 +29,34 @@ impl Hearing {
             *self = Self::Broken;
             return None;
         }
+        // A deletion ahead of the chain stops counting once new blocks have proved its slot false.
+        let stands = |it: Retained| {
+            it.gap_ended_at == retained.gap_ended_at
+                && it.deleted_before <= retained.deleted_before.max(retained.first_live)
+        };
         let began = match *self {
-            Self::Unbroken(it) if it.gap_ended_at == retained.gap_ended_at && !has_lost_hints => it,
+            Self::Unbroken(it) if stands(it) && !has_lost_hints => it,
             _ => retained,
         };
         *self = Self::Unbroken(began);
         // A chain that replays passes slots again whose blocks no peer has.
         let end = retained.first_live;
         (began.oldest <= end).then(|| began.deleted_before.clamp(began.oldest, end)..end)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slots_are_heard_again_once_a_deletion_ahead_has_proved_false() {
+        let mut hearing = Hearing::Broken;
+        let mut heard = |deleted_before| {
+            let retained =
+                Retained { oldest: 100, first_live: 200, deleted_before, ..Retained::default() };
+            hearing.heard(Standing::InStep, retained, false)
+        };
+        assert_eq!((heard(1_000_000), heard(0)), (Some(200..200), Some(100..200)));
     }
 }
