@@ -59,10 +59,14 @@ Real nodes with one coding thread each, on three cores, by `bench/rebuild/run.py
 | GFNI, four validators on 100 to 500 Mbps | 26.1, 29.0, 28.9 | 14.6, 16.3, 12.7 | 0.50 |
 | AVX2, the same | 68.8, 47.9, 42.0 | 24.1, 27.9, 38.5 | 0.59 |
 | AVX2, four on 100 Mbps | 67.1, 49.9, 66.5 | 38.2, 38.2, 31.4 | **0.66** |
+| GFNI, three on 100 Mbps, beside `aa34c246`, whose codec is the same | 22.7, 24.8 | 10.0, 10.0 | 0.41 |
 | AVX2, three on 100 Mbps | 46.4, 36.7, 39.6 | 27.2, 17.1, 24.6 | 0.52 |
 
-They are worse than the codec's. Three receivers end at the same moment, and share three cores with four network threads, the clients and the saves. In a profile of the third row, the coding threads ran for under 60% of the time that their work took.
+They are worse than the codec's. Three receivers end at the same moment, and share three cores with four network threads, the clients and the saves. In a profile of the row with 0.66, the coding threads ran for under 60% of the time that their work took.
 The first to finish now also starts its client's read and its save while the others still work. **So 0.4 is met only by the codec, with up to 250 late chunks.**
+
+A node's whole CPU time for a block was 8 to 15% above that of 2fc3de4f in these runs, and 8% above that of `aa34c246`. The former is linked with LTO and ours was not, and ours has other changes too.
+One profile of each of the latter two had 342 and 344 ms in all, with the harness. The coding threads had 45 and 48 of them, or 20 and 18 without first touches of memory. We did not resolve the difference between the two measures.
 
 ## What each change gains by itself
 
