@@ -320,7 +320,7 @@ impl Builder {
 
     /// How long the network thread sleeps between batches while traffic flows. Longer ticks save
     /// CPU and cost time. The default is 2 ms. While only long blocks move, or while the thread is short
-    /// of CPU, it sleeps up to three times as long.
+    /// of CPU, it sleeps up to three times as long. On cores that other work keeps full, it sleeps up to 40 ms.
     pub fn tick(mut self, tick: Duration) -> Self {
         self.tick = tick;
         self
