@@ -22,7 +22,7 @@ from sustained_run import Case, Json, Network, measure_peer, measure_swell
 
 VARIANTS = tomllib.loads((HERE / "starved.toml").read_text())
 SLOWEST_MBPS = 1000
-# The search tries rates in these steps, each the fourth root of two. It gives up below the first of the limits.
+# The search tries rates in these steps, each the fourth root of two. It stays within these limits.
 STEP = 2**0.25
 LIMITS_MB_S = 0.25, 40
 
@@ -61,9 +61,11 @@ def measure(it: Series, case: Case, cores: Cores) -> Json:
 
 def search(carries: Callable[[float], bool], first_mb_s: float) -> None:
     """Tries rates until one that is carried is a step below one that is not."""
+    least, most = (round(math.log(limit, STEP)) for limit in LIMITS_MB_S)
     carried, failed = -math.inf, math.inf
     step, stride = round(math.log(first_mb_s, STEP)), 1
-    while failed - carried > 1 and LIMITS_MB_S[0] <= round(STEP**step, 2) <= LIMITS_MB_S[1]:
+    while failed - carried > 1 and carried < most and failed > least:
+        step = min(max(step, least), most)
         if carries(round(STEP**step, 2)):
             carried, step = step, step + stride
         else:
