@@ -1,0 +1,13 @@
+# M102: a starved node waits for seconds after its CPU returns
+
+**Found by** the study of short CPU, which stopped one real node of twelve for 93% of the time.
+
+**How it showed.** The node had its last blocks 4 to 6 s after the steal had ended, and was idle for most of that time.
+
+**Cause.** The delays of the shortage added 3 s to the timers of blocks that lacked a few chunks. Meanwhile their providers retired them, and ignored Extra.
+
+**Fix.** That lag ends with the shortage. Providers keep a block while a peer that has said that it is short of CPU has yet to say Stop.
+
+**Test.** `a_starved_node_has_all_blocks_soon_after_its_cores_return`.
+
+**Cost.** Such a peer, or one that pretends to be, can keep a provider's blocks live for 30 s, within the limits of its memory.
