@@ -6,8 +6,8 @@
 
 **Cause.** The delays of the shortage added 3 s to the timers of blocks that lacked a few chunks. Meanwhile their providers retired them, and ignored Extra.
 
-**Fix.** That lag ends with the shortage. Providers keep a block while a peer that has said that it is short of CPU has yet to say Stop.
+**Fix.** That lag ends with the shortage. A block that then gains nothing asks for its deficit at once, and by name after 0.6 s.
 
 **Test.** `a_starved_node_has_all_blocks_soon_after_its_cores_return`.
 
-**Cost.** Such a peer, or one that pretends to be, can keep a provider's blocks live for 30 s, within the limits of its memory.
+**Cost.** A few more requests for deficits. A first fix also had providers keep such a node's blocks. The test of starved validators showed that this slowed healthy nodes, and it was taken out.

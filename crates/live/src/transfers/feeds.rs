@@ -250,11 +250,6 @@ impl Feeds {
         self.feeds.values().any(|feed| feed.cursor.is_some())
     }
 
-    /// The peers that have yet to say it, in no order.
-    pub fn standing_peers(&self) -> impl Iterator<Item = PeerId> {
-        self.feeds.iter().filter(|(_, feed)| feed.cursor.is_some()).map(|(&peer, _)| peer)
-    }
-
     fn feed(&mut self, peer: PeerId) -> &mut Feed {
         self.feeds.entry(peer).or_insert_with(|| Feed {
             priority: 0,

@@ -283,13 +283,9 @@ impl Memory {
     fn close_spent(&mut self, cx: &mut Cx, env: &Env) {
         let (mut count, mut position) = (self.count(Use::Live), 0);
         let mut bytes = self.iter().map(Transfer::bytes).sum::<u64>();
-        // A peer may only claim to be short of CPU, so what is kept for it must not take the bytes of other uses.
-        let (now, max_bytes) = (cx.now, self.max_bytes);
-        let may_go = |it: &Entry, bytes| {
-            it.is_spent(now) && (bytes >= max_bytes || !it.transfer.is_owed_to_short_peer(now, env))
-        };
-        while (count >= self.max_count || bytes >= max_bytes)
-            && let Some(skipped) = self.entries[position..].iter().position(|it| may_go(it, bytes))
+        while (count >= self.max_count || bytes >= self.max_bytes)
+            && let Some(skipped) =
+                self.entries[position..].iter().position(|it| it.is_spent(cx.now))
         {
             position += skipped;
             let spent = &self.entries[position];
@@ -530,13 +526,12 @@ impl Memory {
                     false if is_overloaded => LIVE_GIVE_UP,
                     false => LIVE_FOR,
                 };
-                // Its feeds may be waiting behind earlier blocks, or for a peer's cores.
-                let is_owed = || is_backlogged && transfer.is_owed();
-                let is_kept = || is_owed() || transfer.is_owed_to_short_peer(now, env);
+                // Its feeds may be waiting behind earlier blocks.
+                let is_owed = transfer.is_owed() && is_backlogged && transfer.age(now) < MAX_QUEUED;
                 if !transfer.is_decoding()
+                    && !is_owed
                     && transfer.age(now) > stay
                     && (now - transfer.used_at() > IDLE || transfer.age(now) > stay.max(live_for))
-                    && !(transfer.age(now) < MAX_QUEUED && is_kept())
                 {
                     transfer.retire(cx);
                 }

@@ -132,11 +132,6 @@ impl Transfer {
         }
     }
 
-    /// True if such a peer is short of CPU. Its queue is then here, and it may yet ask for its deficit.
-    pub fn is_owed_to_short_peer(&self, now: Time, env: &Env) -> bool {
-        self.feeds.standing_peers().any(|peer| env.peers.links.is_short_of_cpu(now, peer))
-    }
-
     /// True if it has nothing to send until something changes it.
     pub fn is_idle(&self) -> bool {
         self.seed_at() == Time::NEVER && self.feeds.is_idle()
