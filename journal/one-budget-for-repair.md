@@ -46,7 +46,7 @@ There the median pair took 3.4 and 6.4 s and at most 0.3% were undelivered, wher
 
 |another shortage|late pairs, %|
 |---|---|
-|a third of the nodes on one core|100 with no budget; 1.3 with it, and 100 while compilers filled the machine|
+|a third of the nodes on one core|100 with no budget; 1.3 and 0 with it, and 100 while compilers filled the machine|
 |two thirds on two cores|41 and 100 with the budget by a node's own load; 0.4 once starved peers count|
 |all on four cores|31, 0|
 |150 kB blocks|10, 70, 34|
