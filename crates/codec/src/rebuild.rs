@@ -232,3 +232,60 @@ fn choose(commitment: &Commitment, chunks: Vec<Chunk>) -> Result<Vec<Chunk>, Too
     chunks.truncate(need as usize);
     Ok(chunks)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::*;
+
+    const BAND: u32 = BAND_CHUNKS as u32;
+
+    fn block(modulus: u32) -> Encoded {
+        crate::encode(Vec::from_iter((0..500_000).map(|it| (it % modulus) as u8)).into()).unwrap()
+    }
+
+    fn chunks(of: &Encoded, indexes: Range<u32>) -> Vec<Chunk> {
+        indexes.map(|it| of.chunk(it)).collect()
+    }
+
+    /// Has encoded the first band of `own`, and been offered every kind of wrong run before and after that.
+    fn misled(own: &Encoded, other: &Encoded) -> Rebuilding {
+        let mut rebuilding = Rebuilding::new(own.commitment());
+        let past_the_originals = own.commitment().layout().k().next_multiple_of(BAND) + BAND;
+        for first in [0, BAND] {
+            let end = first + BAND;
+            for wrong in [
+                chunks(other, first..end),
+                chunks(own, first + 1..end + 1),
+                chunks(own, first..end - 1),
+                chunks(own, first..end + 1),
+                chunks(own, first..past_the_originals),
+            ] {
+                rebuilding.add_originals(&wrong);
+                assert!(
+                    matches!(rebuilding.progress, Progress::Encoding(it) if it == first as usize)
+                );
+            }
+            rebuilding.add_originals(&chunks(own, 0..BAND));
+        }
+        assert!(matches!(rebuilding.progress, Progress::Encoding(BAND_CHUNKS)));
+        rebuilding
+    }
+
+    #[test]
+    fn an_early_encoding_ignores_wrong_runs_and_ends_with_any_k_chunks_of_its_block() {
+        let (own, other) = (block(251), block(241));
+        let layout = own.commitment().layout();
+        let k = layout.k();
+        for mut wrong in [chunks(&other, 0..k), chunks(&own, 0..k - 1)] {
+            assert!(misled(&own, &other).finish(&mut wrong).is_err());
+        }
+        for mut enough in [chunks(&own, 0..k), chunks(&own, 1..k + 1)] {
+            let verdict = misled(&own, &other).finish(&mut enough);
+            let Ok(Verdict::Available(rebuilt)) = verdict else { panic!("{verdict:?}") };
+            assert!(rebuilt.block() == own.block());
+            assert!((0..layout.n()).all(|it| rebuilt.chunk_bytes(it) == own.chunk_bytes(it)));
+        }
+    }
+}

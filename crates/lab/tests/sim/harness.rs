@@ -1,6 +1,7 @@
 //! Short ways to describe a run, to meddle with it, and to ask what came of it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -247,6 +248,35 @@ impl Outcome {
         self
     }
 
+    /// Asserts that the run was whole, and broke no promise but these.
+    #[track_caller]
+    pub fn breaks_at_most(self, excused: &[&str]) -> Self {
+        let mut others = self.verdicts.predicates.iter().filter(|it| !excused.contains(&it.id));
+        assert!(self.verdicts.complete && others.all(|it| it.violations == 0), "{}", self.verdicts);
+        self
+    }
+
+    /// Asserts that at most so many blocks were refused for a backlog, all of them `among` these, and that every other came.
+    #[track_caller]
+    pub fn refuses_at_most(self, count: usize, among: Range<usize>) -> Self {
+        let refused =
+            Vec::from_iter(self.history.records.iter().filter_map(|it| match &it.event {
+                Event::PubDone { block, error: Some(it) } if it.contains("earlier blocks") => {
+                    Some(*block)
+                }
+                _ => None,
+            }));
+        let is_within = refused.len() <= count && refused.iter().all(|it| among.contains(it));
+        assert!(is_within, "{} were refused: {refused:?}", refused.len());
+        let receivers = self.remains.len() - 1;
+        assert_eq!(
+            self.summary.undelivered,
+            receivers * refused.len(),
+            "an accepted block is lost"
+        );
+        self
+    }
+
     #[track_caller]
     pub fn breaks(&self, id: &str) {
         let status = self.verdicts.get(id).unwrap().status();
@@ -288,6 +318,16 @@ impl Outcome {
     pub fn held_at(&self, validator: usize, block: usize) -> Option<f64> {
         let mut answers = self.answers(validator, block).into_iter();
         answers.rfind(|(_, answer)| matches!(answer, Answer::Available { .. })).map(|(t_s, _)| t_s)
+    }
+
+    /// The longest that a validator's client waited for a block, from the start of the block's slot.
+    pub fn slowest_at(&self, validator: usize) -> f64 {
+        let plan = &self.history.run.plan;
+        let waits = plan.blocks.iter().enumerate().map(|(index, block)| {
+            let published = plan.slot_start(block.slot) - plan.slot_start(plan.first_slot);
+            self.held_at(validator, index).unwrap_or(f64::INFINITY) - published.as_secs_f64()
+        });
+        waits.fold(0.0, f64::max)
     }
 
     /// Asserts that every honest validator's client has had every block.

@@ -60,10 +60,12 @@ fn blocks_are_accepted_and_on_time_again_soon_after_a_shortage_at_all_nodes() {
          blocks = { count = 60, size_mb = 0.16, proposers_per_slot = 4 }
          events = [{ at_s = 1, for_s = 5, do = { cores = 0.25 } }]",
     );
+    // Blocks 60 to 159 are those from 2 s into the shortage until 2 s after it.
+    let outcome = outcome.breaks_at_most(&["P2a", "P2e"]).refuses_at_most(66, 60..160);
     let blocks = blocks(&outcome);
-    let [all_s, later_s] = [0.0, 10.0].map(|from_s| slowest_s(&blocks, from_s));
-    assert!(all_s < 12.0 && later_s < 2.0, "{all_s} s, and later {later_s} s");
-    assert!(blocks.iter().all(|&(at_s, through_s)| at_s < 8.0 || through_s.is_some()));
+    let [all_s, later_s] = [0.0, 8.0].map(|from_s| slowest_s(&blocks, from_s));
+    assert!(all_s > 2.0, "the cores were never short");
+    assert!(all_s < 6.5 && later_s < 2.0, "{all_s} s, and later {later_s} s");
     let unchecked = outcome.total(|it| it.dropped.get(Dropped::UncheckablePiece));
     assert!(unchecked < 200, "{unchecked} pieces were dropped unchecked");
 }
@@ -77,10 +79,10 @@ fn every_accepted_block_comes_though_the_load_is_three_times_what_the_cores_carr
          node = { slot_s = 0.1, cpu = { cores = 0.015 } }
          blocks = { count = 90, size_mb = 0.1 }",
     );
-    let blocks = blocks(&outcome);
-    let (accepted, slowest_s) =
-        (blocks.iter().flat_map(|it| it.1).count(), slowest_s(&blocks, 0.0));
-    assert!(accepted >= 20 && slowest_s < 12.0, "{accepted} blocks, within {slowest_s} s");
+    let outcome = outcome.breaks_at_most(&["P2a", "P2e"]).refuses_at_most(55, 20..90);
+    let slowest_s = slowest_s(&blocks(&outcome), 0.0);
+    assert!(slowest_s > 2.0, "the cores were never short");
+    assert!(slowest_s < 11.0, "{slowest_s} s");
 }
 
 #[test]
@@ -93,6 +95,12 @@ fn a_starved_node_has_all_blocks_soon_after_its_cores_return() {
          blocks = { count = 30, size_mb = 0.3, proposers_per_slot = 4 }
          events = [{ at_s = 0, for_s = 6, do = { cores = 0.03 }, who.list = [5] }]",
     );
+    let outcome = outcome.breaks_at_most(&["P2a"]).delivers_everything();
+    for &validator in outcome.remains.keys() {
+        let slowest_s = outcome.slowest_at(validator);
+        let expected = if validator == 5 { 4.0..7.0 } else { 0.0..2.0 };
+        assert!(expected.contains(&slowest_s), "validator {validator} took {slowest_s} s");
+    }
     let later_s = blocks(&outcome).iter().flat_map(|it| it.1).fold(0.0, f64::max) - 6.0;
-    assert!(later_s < 2.5, "{later_s} s");
+    assert!(later_s > 0.0 && later_s < 2.0, "{later_s} s");
 }

@@ -1,20 +1,16 @@
 //! Repair on full cores: it must not keep a set down, and must still get round liars.
 
-use swell_lab::check::check;
-use swell_lab::history::{Event, History};
+use std::time::Duration;
+
 use swell_lab::plan::{Overrides, Plan};
 use swell_lab::scenario::Scenario;
-use swell_lab::sim::Simulation;
-use swell_lab::summary::Summary;
+use swell_protocol::wire::TICK;
+use swell_protocol::{Engine, Incident, Input, Time, live};
+
+use crate::harness::{Meddler, run, run_meddled};
 
 fn resolve(text: &str) -> Plan {
     Plan::resolve(&Scenario::parse(text).unwrap(), Overrides::default()).unwrap()
-}
-
-fn simulate(plan: Plan) -> (History, Summary) {
-    let history = Simulation::new(plan).exact(false).run();
-    let summary = Summary::of(&history, &check(&history));
-    (history, summary)
 }
 
 #[test]
@@ -29,21 +25,20 @@ fn a_set_is_on_time_three_seconds_after_a_shortage_and_loses_no_accepted_block()
          blocks = { count = 39, size_mb = 0.1 }
          events = [{ at_s = 1, for_s = 6, do = { cores = 0.2 } }]",
     );
-    let (history, summary) = simulate(plan);
-    let p99_s = |block: usize| summary.per_block[block].p99_s.unwrap_or(f64::INFINITY);
-    assert!((3..21).any(|block| p99_s(block) > 2.0), "the cores were never short");
-    let later = Vec::from_iter((30..39).map(p99_s));
-    assert!(later.iter().all(|&it| it < 2.0), "{later:?}");
-    let refused = history.records.iter().filter(|record| {
-        matches!(&record.event, Event::PubDone { error: Some(it), .. } if it.contains("earlier blocks"))
-    });
-    assert_eq!(summary.undelivered, 27 * refused.count(), "an accepted block is lost");
+    // Blocks 9 to 27 are those from 2 s into the shortage until 2 s after it.
+    let outcome = run(plan).breaks_at_most(&["P2a", "P2e"]).refuses_at_most(10, 9..28);
+    let times = Vec::from_iter(outcome.summary.per_block.iter().map(|it| it.p99_s));
+    let accepted = times.iter().flatten().copied().filter(|it| it.is_finite());
+    let slowest_s = accepted.fold(0.0, f64::max);
+    assert!(slowest_s > 2.0, "the cores were never short");
+    assert!(slowest_s < 6.5, "{times:?}");
+    assert!(times[28..].iter().all(|it| it.is_some_and(|it| it < 2.0)), "{times:?}");
 }
 
-/// Without the budget the starved validators spend their CPU on questions, and most blocks never reach them.
+/// Without the budget the starved validators spend their CPU on questions, and about 15 of the 180 pairs never come.
 #[test]
 fn starved_validators_get_every_block_beside_a_third_that_claims_all_and_sends_nothing() {
-    let (_, summary) = simulate(resolve(
+    let outcome = run(resolve(
         "seed = 1
          warm_up_s = 8
          tail_s = 14
@@ -61,7 +56,60 @@ fn starved_validators_get_every_block_beside_a_third_that_claims_all_and_sends_n
          who.class = 'bad'
          tactics = [{ do = 'withhold' }, { do = 'false-load' }, { do = 'false-holdings' }]",
     ));
-    let times = Vec::from_iter(summary.per_block.iter().map(|it| it.p99_s));
-    assert!(times.iter().all(|it| it.is_some_and(|it| it < 12.0)), "{times:?}");
-    assert_eq!(summary.undelivered, 0);
+    let outcome = outcome.breaks_at_most(&["P2a"]).delivers_everything();
+    for &validator in outcome.remains.keys() {
+        let is_starved = outcome.history.run.plan.validators[validator].class == "busy";
+        let (slowest_s, limit_s) =
+            (outcome.slowest_at(validator), if is_starved { 4.0 } else { 2.0 });
+        assert!(slowest_s < limit_s, "validator {validator} took {slowest_s} s");
+    }
+    assert!(outcome.summary.late > 0, "the cores were never short");
+    assert!(outcome.total(|it| it.incidents.get(Incident::ProviderChanged)) > 0);
+}
+
+/// With full cores, this long a queue leaves only the floors of the budget for repair.
+const QUEUE: Duration = Duration::from_millis(250);
+
+/// A host on which other programs keep every core full. Its packets come on time, but their stamps show a [`QUEUE`].
+#[derive(Default)]
+struct BusyHost {
+    reports_at: Time,
+}
+
+impl Meddler for BusyHost {
+    fn input(&mut self, now: Time, mut input: Input, swarm: &mut dyn Engine) {
+        if now >= self.reports_at {
+            self.reports_at = now + Duration::from_millis(100);
+            swarm.handle(now, live::Input::CpuLoad(1.0).into());
+        }
+        // A link's first packets set the delay against which its queue is measured.
+        if let Input::Live(live::Input::Packet(_, packet)) = &mut input
+            && let Some(stamp) = packet.stamp.as_mut().filter(|it| it.number >= 2)
+        {
+            stamp.ticks = stamp.ticks.wrapping_sub(QUEUE.div_duration_f64(TICK) as u16);
+        }
+        swarm.handle(now, input);
+    }
+}
+
+#[test]
+fn hosts_that_are_always_busy_get_round_a_third_that_claims_all_and_sends_nothing() {
+    let plan = resolve(
+        "seed = 1
+         warm_up_s = 8
+         tail_s = 12
+         network = { regions = 'world' }
+         node = { slot_s = 1 }
+         blocks = { count = 8, size_mb = 0.2 }
+         validators.count = 24
+         validators.classes = [{ name = 'bad', share = 0.333, mbps = 50 }, { name = 'rest', mbps = [10, 20] }]
+         [[adversaries]]
+         who.class = 'bad'
+         tactics = [{ do = 'withhold' }, { do = 'false-load' }, { do = 'false-holdings' }]",
+    );
+    let outcome = run_meddled(plan, |_| BusyHost::default()).delivers_everything();
+    assert!(outcome.remains.values().all(|it| it.status.cpu_load > 0.9));
+    assert!(outcome.total(|it| it.incidents.get(Incident::ProviderChanged)) > 0);
+    let slowest_s = outcome.holds(&["P2a"]).summary.max_s;
+    assert!(slowest_s.is_some_and(|it| it < 3.0), "{slowest_s:?}");
 }

@@ -473,15 +473,29 @@ mod tests {
 
     #[test]
     fn a_block_whose_uplink_keeps_losing_its_seeds_slows_down_and_does_not_stop() {
-        let (mut budget, mut now) = (budget(Some(PACE)), Time::ZERO + STEP);
-        budget.pace = 2e7;
-        let margin = budget.margin / chunk_cost(budget.layout);
-        let lossy = |now: Time, lost| Fates { lost, delivered_until: now, ..Fates::default() };
-        let first = send_for(&mut budget, &mut now, 3 * ROUND_TRIP, lossy);
-        assert!(first > margin && first < 1.9 * margin, "{first} chunks, of {margin}");
-        let growth = margin * ROUND_TRIP.div_duration_f64(WINDOW);
-        let second = send_for(&mut budget, &mut now, ROUND_TRIP, lossy);
-        assert!(second > 0.0 && second <= 1.1 * growth, "{second} chunks, of {growth}");
+        // Where the losses are known only after a round trip, all that was presumed has gone by then.
+        for (is_presumed, news_after, most_margins) in
+            [(false, Duration::ZERO, 1.2), (true, Duration::ZERO, 1.2), (true, ROUND_TRIP, 2.7)]
+        {
+            let (mut budget, mut now) = (budget(Some(PACE)), Time::ZERO + STEP);
+            budget.pace = 2e7;
+            if is_presumed {
+                budget.beware();
+                budget.note_carried(1e7);
+            }
+            // No proofs are sent here.
+            let margin = budget.margin / piece_bytes(budget.layout, PieceId::Chunk(0)) as f64;
+            let lossy = |now: Time, sent| Fates {
+                lost: if now < Time::ZERO + news_after { 0.0 } else { sent },
+                delivered_until: now,
+                ..Fates::default()
+            };
+            let first = send_for(&mut budget, &mut now, 3 * ROUND_TRIP, lossy);
+            assert!(first > margin && first < most_margins * margin, "{first} chunks, of {margin}");
+            let growth = (margin * ROUND_TRIP.div_duration_f64(WINDOW)).ceil();
+            let second = send_for(&mut budget, &mut now, ROUND_TRIP, lossy);
+            assert!(second > 0.0 && second <= growth, "{second} chunks, of {growth}");
+        }
     }
 
     #[test]

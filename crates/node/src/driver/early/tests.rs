@@ -140,6 +140,7 @@ fn originals_are_encoded_as_they_come_and_few_rebuilds_hold_memory() {
     let mut rig = Rig::new(4, 0);
     rig.net.is_fast_and_local = true;
     assert!(rig.advance(&[0; 4]).is_empty());
+    assert_eq!(rig.advance(&[1; 4]), [0, 1]);
     assert_eq!(rig.advance(&[2000; 4]), [0, 1]);
     let waits_for_the_pool = rig.early.take(id(0));
     assert_eq!(rig.advance(&[2000; 4]), [1]);
