@@ -1155,8 +1155,19 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 
 ## Found at `2fc3de4f`, and since
 
-- [M7: after a joint wipe, news of a lone holder's block can take 15 s to spread](bug-M7-news-of-a-lone-holder-spreads-slowly.md)
+- [M7: after a joint wipe, news of a lone holder's block took 15 s to spread](bug-M7-news-of-a-lone-holder-spreads-slowly.md)
 - [M80: an honest block lost its reserve to an equivocator's blocks](bug-M80-a-late-block-beside-contested-ones.md)
+- [M100: pieces outrun their headers on full cores, and the set stays late](bug-M100-pieces-outrun-their-headers-on-full-cores.md)
+- [M101: accepted blocks never come on full cores](bug-M101-accepted-blocks-never-come-on-full-cores.md)
+- [M102: a starved node waits for seconds after its CPU returns](bug-M102-a-starved-node-waits-after-its-cpu-returns.md)
+- [M110: a large set stayed down after a shortage of CPU](bug-M110-late-nodes-ask-ever-more-peers.md)
+- [M111: a thread that waited for a core used a fifth of its uplink](bug-M111-a-late-thread-uses-a-fifth-of-its-uplink.md)
+- [M120: a short outage spends the proposer's cap](bug-M120-a-short-outage-spends-the-cap.md)
+- [M121: pieces ignore the transport's debt](bug-M121-pieces-ignore-the-transports-debt.md)
+- [M122: the uplink of a stalled proposer idles](bug-M122-a-stalled-proposers-uplink-idles.md)
+- [M123: repeated outages spend the slack](bug-M123-repeated-outages-spend-the-slack.md)
+- [M124: an interrupted train is not paid for](bug-M124-an-interrupted-train-is-not-paid-for.md)
+- [M140: long ticks on cores that were not full, and at a proposer](bug-M140-long-ticks-on-cores-that-were-not-full.md)
 - [S42: a host with one peer signs a told slot of its successor](bug-S42-a-host-with-one-peer-signs-ahead.md)
 - [S43: a host whose clock is a slot ahead signs a slot of its successor](bug-S43-a-clock-that-is-a-slot-ahead.md)
 - [S44: above 128 validators, two hosts sign once the peers have restarted](bug-S44-a-large-sets-new-host-does-not-wait.md)
@@ -1164,7 +1175,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [S46: one lost disk frees a told slot that was signed in a cut](bug-S46-one-lost-volume-frees-a-told-slot.md)
 - [S47: a key that leaves its shared guard signs a slot that only etcd has](bug-S47-a-key-that-leaves-its-guard.md)
 - [S48: a clean move frees a slot that was signed far ahead](bug-S48-a-clean-move-frees-a-far-slot.md)
-- [S49: a second guard file that has lost its content still inherits marks](bug-S49-a-second-file-without-its-content.md)
+- [S49: a second guard file that had lost its content still inherited marks](bug-S49-a-second-file-without-its-content.md)
 - [S50: a clean stop frees a slot that the second guard file has](bug-S50-a-clean-stop-frees-a-slot-of-the-second-file.md)
 - [S51: a key that moves to etcd forgets its second guard file](bug-S51-a-key-that-moves-to-etcd-forgets-its-second-file.md)
 - [S52: a member of etcd that is restored alone gives a slot twice](bug-S52-a-member-that-is-restored-alone.md)
@@ -1190,10 +1201,11 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [K26: a wiped follower was ready without its supplies](bug-K26-a-wiped-followers-supplies.md)
 - [K27: a power cut shut out a leaver that owed a longer supply](bug-K27-an-unsynced-note-shuts-a-leaver-out.md)
 - [K28: after 256 sets in ten minutes, a leaver's supply was out of reach](bug-K28-many-outrun-sets.md)
+- [K29: a follower whose upstreams keep no records lost its supplies with its disk](bug-K29-upstreams-that-keep-no-records.md)
 - [K30: a new disk did not ask the keepers of earlier sets](bug-K30-keepers-of-earlier-sets.md)
 - [K31: a leaver's supply from a stall was missing within its ten minutes](bug-K31-a-supply-in-a-stall.md)
 - [K32: an archive with thousands of old supplies got no new one recorded](bug-K32-an-archives-old-supplies.md)
-- [K33: a follower's supply under a wrong clock is not recorded (open)](bug-K33-a-supply-under-a-wrong-clock.md)
+- [K33: a follower's supply under a wrong clock was not recorded](bug-K33-a-supply-under-a-wrong-clock.md)
 - [W210: a follower stayed in a false slot, and was ready with no blocks](bug-W210-ready-in-a-false-slot.md)
 - [W211: a follower was ready without a retained set, and its feed skipped that set's blocks](bug-W211-ready-without-a-retained-set.md)
 - [W212: an archive named a false proposer for a set that it had missed](bug-W212-a-false-proposer-for-a-missed-set.md)
@@ -1201,7 +1213,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [W214: a node judged past slots by a draft of their validator set](bug-W214-a-past-draft-of-a-set.md)
 - [W215: a follower with no chain judged by a withdrawn set](bug-W215-a-follower-judged-by-a-withdrawn-set.md)
 - [W216: an archive called its damaged block missing, and expired](bug-W216-an-archive-denied-a-damaged-block.md)
-- [W217: an archive denies a block that damage has taken whole](bug-W217-an-archive-denies-a-block-that-is-lost-whole.md)
+- [W217: an archive denied a block that damage had taken whole](bug-W217-an-archive-denies-a-block-that-is-lost-whole.md)
 - [W225: a node signs while it says that its clock is ahead](bug-W225-a-clock-that-is-ahead-signs.md)
 - [W226: a spare takes the key by a handover that it had missed](bug-W226-a-stale-handover.md)
 - [W227: a wiped node streams other bytes in a slot that it has signed](bug-W227-a-stream-opens-in-a-signed-slot.md)
@@ -1221,7 +1233,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [W241: a torn write of the feed's log can hide gaps and outages](bug-W241-a-torn-write-of-the-log-hides-gaps.md)
 - [W242: a node that returns while the chain replays calls deleted slots complete](bug-W242-a-replay-hides-deleted-slots.md)
 - [W243: a node that is 2 s behind its peers calls deleted slots complete](bug-W243-a-lagging-node-hides-deleted-slots.md)
-- [W244: a follower that returns during a long replay calls deleted slots complete](bug-W244-a-long-replay-hides-deleted-slots.md)
+- [W244: a follower that returned during a long replay called deleted slots complete](bug-W244-a-long-replay-hides-deleted-slots.md)
 - [W250: a refilling node denied the blocks that it had confirmed](bug-W250-a-refilling-node-denies-its-blocks.md)
 - [W251: a damaged block was called missing](bug-W251-a-damaged-block-is-called-missing.md)
 - [W252: a roster that was cut after the node's own entry made it a sole validator](bug-W252-a-cut-roster-makes-a-sole-validator.md)
@@ -1231,8 +1243,9 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [W256: a node was ready while its disk refused a validator set](bug-W256-ready-while-a-set-is-refused.md)
 - [W257: a node was ready while a read hung and hid all its blocks](bug-W257-ready-while-a-read-hangs.md)
 - [W258: a node that lacked a retained set called older certificates forged](bug-W258-an-expired-certificate-is-called-forged.md)
-- [W259: on a new disk, a repeated publish gets a final refusal for a moment (open)](bug-W259-a-repeat-on-a-new-disk-is-refused.md)
-- [W260: an expired slot raises its events again if its bytes were published again (open)](bug-W260-an-expired-slot-raises-events-again.md)
+- [W259: on a new disk, a repeated publish got a final refusal for a moment](bug-W259-a-repeat-on-a-new-disk-is-refused.md)
+- [W260: an expired slot raised its events again if its bytes were published again](bug-W260-an-expired-slot-raises-events-again.md)
+- [W300: after a lasting false slot, feeds report needless outages (partly open)](bug-W300-outages-after-a-lasting-false-slot.md)
 - [C160: a follower did not find an upstream that was back at its roster address](bug-C160-an-upstream-back-at-its-roster-address.md)
 - [C161: a follower never found an upstream whose first host stood by](bug-C161-an-upstream-that-had-failed-over.md)
 - [C162: a number in `other_followers` kept newcomers out of a public network](bug-C162-a-number-of-followers-ended-brief-visits.md)

@@ -214,10 +214,15 @@ impl Epochs {
 
     /// Like [`keep`](Self::keep), for a set that has been read from here. A file that the disk refuses
     /// is left for another time, and gets no spare, which an operator would not know of.
+    /// A set that has expired and been deleted since it was read stays deleted.
     pub fn refresh(&self, first_slot: Slot, description: &[u8]) -> io::Result<()> {
         let mut synced = locked(&self.synced);
         let (listed, [spare, usual]) = (self.disk.list()?, names(first_slot));
         let name = if listed.contains(&spare) { spare } else { usual };
+        let mut deleted = listed.iter().filter_map(|name| marked_by(name));
+        if !listed.contains(&name) && deleted.any(|[from, to]| (from..=to).contains(&first_slot)) {
+            return Ok(());
+        }
         if self.write(&name, description, listed.contains(&name))?.is_ok() {
             self.disk.sync_names()?;
             synced.insert(first_slot);

@@ -648,6 +648,17 @@ fn with_a_deleted_set() -> MemoryDisk {
     below
 }
 
+#[test]
+fn a_late_refresh_brings_back_a_vanished_set_but_not_a_deleted_one() {
+    let below = with_a_deleted_set();
+    let store = open(&below);
+    below.remove("30.epoch").unwrap();
+    for slot in [10, 30] {
+        store.epochs().refresh(slot, b"a set").unwrap();
+    }
+    assert_eq!(Vec::from_iter(store.epochs().first_slots().unwrap()), [20, 30, 40]);
+}
+
 /// Every set is there or marked, and the next deletion leaves one mark.
 fn assert_deletions_are_marked(below: &MemoryDisk) {
     let store = open(below);
