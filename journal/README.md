@@ -113,6 +113,9 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Beside commonware, BitTorrent, gossipsub and SEACAST](peers.md), and [the delay on their links](the-delay-line.md).
 - [Beside Turbine and others under sustained load](peers-under-load.md), and [again with wire 5](rivals-beside-wire-5.md): TCP, uneven blocks, CPU, and why 85% is missed.
 - [No more seeds on full links](no-more-seeds-on-full-links.md).
+- Overload: [the queue at the sender](the-queue-at-the-sender.md), [one budget for repair](one-budget-for-repair.md), and [starved cores, beside the rivals](starved-cores.md).
+- [A window for seeds](a-window-for-seeds.md), so that an outage leaves a proposer enough to finish.
+- [Decoding before the last chunk](decoding-before-the-last-chunk.md).
 
 ## How we know
 
@@ -151,6 +154,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Faults on separate machines](faults-on-machines.md), [the soak](soak.md), and [one of a fast chain](a-soak-of-a-fast-chain.md).
 - [Wire version 3 on separate machines](wire-3-on-machines.md): the full size, full links, and real power cuts.
 - [Wire version 5 on separate machines](wire-5-on-machines.md): the same again, and 2,000 followers.
+- [Overload on separate machines](overload-on-machines.md), and [where the time then goes](where-the-time-goes-after-overload.md).
 
 ## Earlier words
 
