@@ -1315,4 +1315,5 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [O77: a retained block of an outrun slot cannot be published again (open)](bug-O77-an-outrun-block-cannot-be-published-again.md)
 - [O78: a command over the Unix socket failed when it was stopped and continued](bug-O78-a-paused-command-fails.md)
 - [O79: one entry's region made each change rewrite the earlier epochs](bug-O79-a-region-rewrites-the-roster.md)
+- [O80: a slow save brings deleted validator sets back](bug-O80-a-slow-save-brings-deleted-sets-back.md)
 - [Two scenarios that fail since the claims](bug-two-scenarios-that-the-claims-drew-anew.md)

@@ -11,3 +11,5 @@
 **Tests.** `shortages::starved_validators_get_every_block_…` in the simulator, which loses blocks without the budget, and `repair/tests.rs`.
 
 **Cost.** A host that is always behind takes longer to get round liars, to be ready after a stall, and to find a block that only a stranger has.
+
+Without the budget, the simulated set of `a_set_is_on_time_…` breaks that test's bounds on refusals and on the slowest block, but still recovers. Only real nodes have shown the lasting collapse beside its cure.

@@ -1,7 +1,10 @@
 """The second guard file loses its content beneath the file system, so its change time stays."""
 
+import fcntl
 import os
 import shutil
+import struct
+import time
 
 import pytest
 
@@ -9,6 +12,8 @@ from regressions.signing.test_inherited_marks import sign_alone_and_crash
 from regressions.signing.twins import TOLD, begin
 from rig import block
 from rig.sandbox import run
+
+SHUT_DOWN, AFTER_A_FLUSH = 0x8004587D, 0
 
 
 def with_guard_volume(network):
@@ -51,3 +56,30 @@ def test_a_restored_guard_volume_inherits_no_mark(network, trigger):
     else:
         second.write_bytes(old)
     assert not signs_again(net)
+
+
+@pytest.mark.bug("S71")
+@pytest.mark.seconds(30)
+def test_a_detached_guard_volume_frees_no_signed_slot(network, trigger):
+    """Its device goes, so writes fail, and it is unmounted. It is back, whole, for the next start.
+    In the control it is unmounted while it still works."""
+    net, image, guard = with_guard_volume(network)
+    time.sleep(2)
+    if trigger:
+        folder = os.open(guard, os.O_RDONLY)
+        fcntl.ioctl(folder, SHUT_DOWN, struct.pack("I", AFTER_A_FLUSH))
+        os.close(folder)
+    run("umount", "--lazy", guard)
+    time.sleep(2)
+    net[0].advance(5)
+    time.sleep(1)
+    with net.links.cut([net[0]]):
+        first = net[0].insist(5, block(), 5)
+        net[0].kill()
+    assert first or first.error == "disk_failed"
+    time.sleep(1)
+    run("mount", "-o", "loop", image, guard)
+    second = signs_again(net)
+    assert not (first and second)
+    net.advance(8)
+    assert net[0].insist(8, block(), 30)

@@ -15,9 +15,9 @@ pub struct Losses {
     shown: Arc<Mutex<LostBlocks>>,
 }
 
-/// True if the disk lacks a block's bytes, or its header. Another slot or a supply may have the same bytes.
+/// True if the disk may lack a block's bytes, or its header. Another slot or a supply may have the same bytes.
 fn is_lacking(store: &Store, block: BlockId) -> bool {
-    !store.is_whole(block.root) || !store.may_have_block(block)
+    store.is_incomplete() || !store.is_whole(block.root) || !store.may_have_block(block)
 }
 
 impl Losses {

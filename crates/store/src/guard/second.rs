@@ -170,9 +170,12 @@ impl SecondGuard {
         let (found, mut state) = (guard.read(&*file)?, guard.lock());
         if !is_first_read && file.id() != guard.id() {
             // The earlier file may return, as with its volume. It will lack signatures that voters know by its name, so
-            // it must no longer match its stamp.
+            // it must no longer match its stamp. Until then nothing is signed; a new process goes by the new file's name.
             let spoil = |old: Arc<dyn File>| old.write_at(old.bytes()?, &[0]).and(old.sync());
-            guard.file().and_then(spoil).ok();
+            guard.file().and_then(spoil).map_err(|error| {
+                let advice = "mount its volume again, or restart the node";
+                io::Error::other(format!("the file in use has gone ({error}); {advice}"))
+            })?;
         }
         if found.is_in_doubt {
             // A disk that loses sectors does not move the change time.
