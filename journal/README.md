@@ -114,6 +114,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Beside Turbine and others under sustained load](peers-under-load.md), and [again with wire 5](rivals-beside-wire-5.md): TCP, uneven blocks, CPU, and why 85% is missed.
 - [No more seeds on full links](no-more-seeds-on-full-links.md).
 - Overload: [the queue at the sender](the-queue-at-the-sender.md), [one budget for repair](one-budget-for-repair.md), and [starved cores, beside the rivals](starved-cores.md).
+- [Short CPU, beside the release](short-cpu-beside-the-release.md): the method, and what stands in the way of each miss.
 - [A window for seeds](a-window-for-seeds.md), so that an outage leaves a proposer enough to finish.
 - [Decoding before the last chunk](decoding-before-the-last-chunk.md).
 

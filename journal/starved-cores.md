@@ -20,7 +20,7 @@ Compilers kept the machine's other cores full, so like runs differ by a tenth in
 | commonware in slices, 8 of 12 shards needed | 8.0\*, 6.7\*, 8.0\* | 5.7\*, 5.7\*, 5.7\* | 12 to 14 |
 | commonware unsliced, 11 of 12 needed | 9.5\*, 9.5\*, 9.5\* | 6.7\*, 8.0\*, 6.7\* | 9.5 |
 
-**55d4e038 is behind 0.2.0, and how much of that is the build is not known.** There was no time for a build with LTO, and the lab's wrappers were compiled with less optimisation too.
+[Like builds on a quiet machine](short-cpu-beside-the-release.md) later put the new code level or ahead. **Here 55d4e038 is behind 0.2.0, and how much of that is the build is not known.** There was no time for a build with LTO, and the lab's wrappers were compiled with less optimisation too.
 aa34c246, which has none of these changes and no LTO either, carried 5.7 and 4.8 MB/s on seed 11. Beside 55d4e038 both failed at 6.7 MB/s, and with uneven blocks at 4.0 (worst thirds of 3.7 s and 2.7 s).
 But on seed 21 it carried those uneven blocks (1.7 s), and 55d4e038 did not (2.2 s).
 Once the machine was quieter, that case ran twice more, side by side: 1.32 and 1.28 s for aa34c246, and 1.19 and 1.38 s for 55d4e038. So the two are level, and the table's uneven figures for 55d4e038 are partly noise.
