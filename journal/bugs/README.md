@@ -1181,6 +1181,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [S52: a member of etcd that is restored alone gives a slot twice](bug-S52-a-member-that-is-restored-alone.md)
 - [S53: a second `guard init` lowers the floor past deleted claims](bug-S53-a-second-init-lowers-the-floor.md)
 - [S70: a release leaves out a signed slot](bug-S70-a-release-leaves-out-a-signed-slot.md)
+- [S71: a detached guard volume keeps its name](bug-S71-a-detached-guard-volume-keeps-its-name.md)
 - [L73: an archive deleted the blocks whose headers it could not judge](bug-L73-an-archive-deleted-unjudged-blocks.md)
 - [L74: one start without `--keep-slots` deleted an archive](bug-L74-a-start-without-keep-slots.md)
 - [L75: a wrong clock emptied an archive, though an upstream had the right one](bug-L75-a-wrong-clock-emptied-an-archive.md)
@@ -1206,6 +1207,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [K31: a leaver's supply from a stall was missing within its ten minutes](bug-K31-a-supply-in-a-stall.md)
 - [K32: an archive with thousands of old supplies got no new one recorded](bug-K32-an-archives-old-supplies.md)
 - [K33: a follower's supply under a wrong clock was not recorded](bug-K33-a-supply-under-a-wrong-clock.md)
+- [K41: an earlier folder of records overrides `guard_dir` (open)](bug-K41-an-earlier-folder-of-records-overrides-guard-dir.md)
 - [W210: a follower stayed in a false slot, and was ready with no blocks](bug-W210-ready-in-a-false-slot.md)
 - [W211: a follower was ready without a retained set, and its feed skipped that set's blocks](bug-W211-ready-without-a-retained-set.md)
 - [W212: an archive named a false proposer for a set that it had missed](bug-W212-a-false-proposer-for-a-missed-set.md)
@@ -1246,6 +1248,8 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [W259: on a new disk, a repeated publish got a final refusal for a moment](bug-W259-a-repeat-on-a-new-disk-is-refused.md)
 - [W260: an expired slot raised its events again if its bytes were published again](bug-W260-an-expired-slot-raises-events-again.md)
 - [W300: after a lasting false slot, feeds report needless outages (partly open)](bug-W300-outages-after-a-lasting-false-slot.md)
+- [W301: a read fault at the start hides an archive's losses](bug-W301-a-read-fault-hides-an-archives-losses.md)
+- [W302: an old tombstone hides an archive's loss (open)](bug-W302-an-old-tombstone-hides-an-archives-loss.md)
 - [C160: a follower did not find an upstream that was back at its roster address](bug-C160-an-upstream-back-at-its-roster-address.md)
 - [C161: a follower never found an upstream whose first host stood by](bug-C161-an-upstream-that-had-failed-over.md)
 - [C162: a number in `other_followers` kept newcomers out of a public network](bug-C162-a-number-of-followers-ended-brief-visits.md)

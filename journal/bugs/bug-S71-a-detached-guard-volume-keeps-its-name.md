@@ -11,3 +11,5 @@
 **Test.** `test_a_detached_guard_volume_frees_no_signed_slot`.
 
 **Cost.** Such a node signs nothing until the volume works again or the node restarts. Its error says so.
+
+**A mistake on the way.** The first fix also refused after the file was merely deleted or moved, since a sync then reports that the name has gone. Three unit tests showed it.

@@ -76,7 +76,7 @@ def test_a_detached_guard_volume_frees_no_signed_slot(network, trigger):
     with net.links.cut([net[0]]):
         first = net[0].insist(5, block(), 5)
         net[0].kill()
-    assert first or first.error == "disk_failed"
+    assert first or (trigger and first.error == "disk_failed")
     time.sleep(1)
     run("mount", "-o", "loop", image, guard)
     second = signs_again(net)

@@ -107,6 +107,14 @@ pub async fn eventually(mut holds: impl AsyncFnMut() -> bool) {
     tokio::time::timeout(PATIENCE, waiting).await.expect("it never came to hold");
 }
 
+/// What a node says that it has, for a wait until it has more. A new disk may first say "ask again".
+pub fn so_far<T: Default>(said: Result<T, swell_node::Error>) -> T {
+    match said {
+        Err(swell_node::Error::CatchingUp(_)) => T::default(),
+        said => said.unwrap(),
+    }
+}
+
 /// The first that a node says of a header once it has caught up.
 pub async fn header_of(node: &Node, root: Root) -> Option<swell_node::Header> {
     let mut said = Err(swell_node::Error::Stopped);

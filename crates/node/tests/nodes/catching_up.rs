@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::common::{Cluster, PATIENCE, advance, block, eventually, key, ready};
+use crate::common::{Cluster, PATIENCE, advance, block, eventually, key, ready, so_far};
 use swell_node::{Builder, Error, Node, Outcome, PublishError, Reason, Root, Upstream};
 
 const MOMENT: Duration = Duration::from_millis(100);
@@ -58,7 +58,7 @@ async fn a_block_that_came_early_hides_no_retained_one_after_a_restart() {
     for (now, slot) in [(20, 20), (100, 128)] {
         node.advance_slot(now).await.unwrap();
         let root = node.publish(slot, block(slot as u8, 1000)).await.unwrap().root();
-        eventually(async || !node.custody(root).unwrap().is_empty()).await;
+        eventually(async || !so_far(node.custody(root)).is_empty()).await;
         roots.push(root);
     }
     node.shutdown().await;

@@ -83,7 +83,7 @@ async fn expires_and_is_supplied(step: u64) {
     for slot in (step..=300).step_by(step as usize) {
         advance(&nodes, slot).await;
     }
-    eventually(async || !nodes[1].custody(root).unwrap().is_empty()).await;
+    eventually(async || !crate::common::so_far(nodes[1].custody(root)).is_empty()).await;
     advance(&nodes, 305).await;
     // Each node first asks its peers whether they have come as far.
     for node in &nodes {
@@ -188,7 +188,7 @@ async fn by_default_a_chain_that_outruns_its_estimate_still_has_ten_minutes() {
     let bytes = block(1, 100_000);
     let publication = nodes[0].publish(0, bytes.clone()).await.unwrap();
     let (root, k) = (publication.root(), publication.commitment.layout().k());
-    eventually(async || nodes[1].custody(root).unwrap().len() >= k).await;
+    eventually(async || crate::common::so_far(nodes[1].custody(root)).len() >= k).await;
     advance(&nodes, 110).await;
     for node in nodes.drain(..) {
         node.shutdown().await;
@@ -217,7 +217,7 @@ async fn a_header_is_in_the_traces_on_disk_before_its_custody_is_deleted() {
         let cluster = Cluster::new(1);
         let node = cluster.builder(0).retained_slots(100).start().unwrap();
         let root = node.publish(0, block(1, 1000)).await.unwrap().root();
-        eventually(async || !node.custody(root).unwrap().is_empty()).await;
+        eventually(async || !crate::common::so_far(node.custody(root)).is_empty()).await;
         for slot in (20..260).step_by(20) {
             node.advance_slot(slot).await.unwrap();
         }
@@ -238,7 +238,7 @@ async fn a_restart_undoes_one_slot_that_was_told_far_ahead() {
     let start = || cluster.builder(0).retained_slots(100).start().unwrap();
     let (node, bytes) = (start(), block(1, 100_000));
     let root = node.publish(0, bytes.clone()).await.unwrap().root();
-    eventually(async || !node.custody(root).unwrap().is_empty()).await;
+    eventually(async || !crate::common::so_far(node.custody(root)).is_empty()).await;
     node.advance_slot(1_000_000).await.unwrap();
     node.supply(block(2, 1000)).await.unwrap();
     assert!(node.custody(root).unwrap().is_empty(), "the jump has expired it");
@@ -255,7 +255,7 @@ async fn a_restart_undoes_a_jump_by_default_too_though_a_slow_chain_has_outlaste
     let start = || cluster.builder(0).clock(clock.clone()).start().unwrap();
     let node = start();
     let root = node.publish(0, block(1, 1000)).await.unwrap().root();
-    eventually(async || !node.custody(root).unwrap().is_empty()).await;
+    eventually(async || !crate::common::so_far(node.custody(root)).is_empty()).await;
     clock.skip_ms(3_600_000);
     for slot in [20, 1_000_000] {
         node.advance_slot(slot).await.unwrap();
@@ -277,7 +277,10 @@ async fn outlasts(runs: &[&[u64]]) -> bool {
             let Ok(publication) = node.publish(slot, slot.to_le_bytes().to_vec()).await else {
                 return false;
             };
-            eventually(async || !node.custody(publication.root()).unwrap().is_empty()).await;
+            eventually(async || {
+                !crate::common::so_far(node.custody(publication.root())).is_empty()
+            })
+            .await;
             roots.push(publication.root());
         }
         is_there = !node.custody(roots[0]).unwrap().is_empty();
@@ -314,7 +317,7 @@ async fn with_a_lone_false_block() -> Cluster {
     }
     node.advance_slot(1_000_000).await.unwrap();
     let root = node.publish(1_000_000, block(1, 1000)).await.unwrap().root();
-    eventually(async || !node.custody(root).unwrap().is_empty()).await;
+    eventually(async || !crate::common::so_far(node.custody(root)).is_empty()).await;
     node.shutdown().await;
     cluster
 }
@@ -355,7 +358,7 @@ async fn restarts_do_not_keep_what_a_jump_has_passed_for_ever() {
         let node = start();
         node.advance_slot(slot).await.unwrap();
         let root = node.publish(slot, slot.to_le_bytes().to_vec()).await.unwrap().root();
-        eventually(async || !node.custody(root).unwrap().is_empty()).await;
+        eventually(async || !crate::common::so_far(node.custody(root)).is_empty()).await;
         // The files stay for a little over a retention, and each process sees a tenth. Their time ends with the skip in slot 1200.
         clock.skip_ms(600_000);
         node.shutdown().await;
@@ -378,7 +381,7 @@ async fn a_start_with_a_first_set_far_ahead_is_a_jump() {
     };
     let node = start(0);
     let root = node.publish(0, block(1, 1000)).await.unwrap().root();
-    eventually(async || !node.custody(root).unwrap().is_empty()).await;
+    eventually(async || !crate::common::so_far(node.custody(root)).is_empty()).await;
     node.shutdown().await;
     let node = start(1_000_000);
     node.advance_slot(1_000_001).await.unwrap();
@@ -397,7 +400,7 @@ async fn a_chain_that_names_an_old_slot_at_every_start_does_not_keep_every_file(
                 node.advance_slot(slot).await.unwrap();
             }
             let root = node.publish(slot, slot.to_le_bytes().to_vec()).await.unwrap().root();
-            eventually(async || !node.custody(root).unwrap().is_empty()).await;
+            eventually(async || !crate::common::so_far(node.custody(root)).is_empty()).await;
             clock.skip_ms(25 * 6000);
             node.shutdown().await;
         }
@@ -420,7 +423,7 @@ async fn a_restart_undoes_a_jump_that_the_true_slots_have_nearly_caught_up_with(
         for &slot in slots {
             node.advance_slot(slot).await.unwrap();
             let root = node.publish(slot, slot.to_le_bytes().to_vec()).await.unwrap().root();
-            eventually(async || !node.custody(root).unwrap().is_empty()).await;
+            eventually(async || !crate::common::so_far(node.custody(root)).is_empty()).await;
             clock.skip_ms(if slot == 141 { 3_600_000 } else { 0 });
         }
         node.shutdown().await;
@@ -440,7 +443,7 @@ async fn a_node_that_begins_in_a_false_slot_drops_nothing_however_long_it_waits_
             node.advance_slot(slot).await.unwrap();
             let bytes = block(blocks.len() as u8, 1000);
             let root = node.publish(slot, bytes.clone()).await.unwrap().root();
-            eventually(async || !node.custody(root).unwrap().is_empty()).await;
+            eventually(async || !crate::common::so_far(node.custody(root)).is_empty()).await;
             blocks.push((root, bytes));
         }
         node.shutdown().await;
@@ -506,7 +509,7 @@ async fn a_node_that_begins_in_a_false_slot_keeps_a_proposer_that_is_named_befor
     for slot in [140, 1_000_000] {
         begin(&nodes, slot, 0).await;
         let root = nodes[0].publish(slot, slot.to_le_bytes().to_vec()).await.unwrap().root();
-        eventually(async || !nodes[0].custody(root).unwrap().is_empty()).await;
+        eventually(async || !crate::common::so_far(nodes[0].custody(root)).is_empty()).await;
     }
     nodes[0].shutdown().await;
     let [node] = start();
@@ -570,7 +573,7 @@ async fn with_many_sets() -> Cluster {
             node.set_validators(Cluster::set(first_slot, &cluster.validators)).await.unwrap();
         }
         let root = node.publish(slot, slot.to_le_bytes().to_vec()).await.unwrap().root();
-        eventually(async || !node.custody(root).unwrap().is_empty()).await;
+        eventually(async || !crate::common::so_far(node.custody(root)).is_empty()).await;
         node.shutdown().await;
     }
     cluster
@@ -598,7 +601,7 @@ async fn a_start_in_a_slot_whose_set_has_expired_goes_by_no_other() {
     for slot in (1020..=1300).step_by(20) {
         node.advance_slot(slot).await.unwrap();
         let root = node.publish(slot, slot.to_le_bytes().to_vec()).await.unwrap().root();
-        eventually(async || !node.custody(root).unwrap().is_empty()).await;
+        eventually(async || !crate::common::so_far(node.custody(root)).is_empty()).await;
     }
     node.set_validators(Cluster::set(1305, own)).await.unwrap();
     node.shutdown().await;
@@ -712,7 +715,7 @@ async fn a_restart_after_a_true_gap_begins_at_its_newest_block() {
     for slot in [20, 100] {
         node.advance_slot(slot).await.unwrap();
         let root = node.publish(slot, block(slot as u8, 1000)).await.unwrap().root();
-        eventually(async || !node.custody(root).unwrap().is_empty()).await;
+        eventually(async || !crate::common::so_far(node.custody(root)).is_empty()).await;
     }
     node.shutdown().await;
     let node = cluster.builder(0).retained_slots(100).start().unwrap();
@@ -898,7 +901,7 @@ async fn a_jump_keeps_no_file_of_the_slots_that_follow_it() {
     for slot in [0, 1000] {
         node.advance_slot(slot).await.unwrap();
         let root = node.publish(slot, block(slot as _, 100_000)).await.unwrap().root();
-        eventually(async || !node.custody(root).unwrap().is_empty()).await;
+        eventually(async || !crate::common::so_far(node.custody(root)).is_empty()).await;
     }
     for slot in (1020..=1200).step_by(20) {
         node.advance_slot(slot).await.unwrap();

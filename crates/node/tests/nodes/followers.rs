@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use crate::common::{Cluster, PATIENCE, advance, assert_everywhere, block, eventually, key, ready};
+use crate::common::{
+    Cluster, PATIENCE, advance, assert_everywhere, block, eventually, key, ready, so_far,
+};
 use swell_node::{BadFollowing, Builder, Error, Outcome, StartError, Upstream};
 
 const STAKED: usize = 4;
@@ -32,7 +34,7 @@ async fn members_without_stake_get_the_block_and_cannot_certify_it() {
     let (root, k) = (publication.root(), publication.commitment.layout().k());
     for node in &nodes {
         assert!(node.get(root, PATIENCE).await.unwrap() == Outcome::Available(bytes.clone()));
-        crate::common::eventually(async || node.custody(root).unwrap().len() >= k).await;
+        crate::common::eventually(async || so_far(node.custody(root)).len() >= k).await;
     }
     let dispersal = publication.dispersed(Duration::from_secs(2)).await;
     assert!(matches!(dispersal, Err(Error::NotDispersed)), "{dispersal:?}");
@@ -65,7 +67,7 @@ async fn followers_get_live_and_old_blocks_from_validators_and_from_each_other()
     let has_its_key = nodes[4].set_validators(Cluster::set(50, &cluster.validators)).await;
     assert!(matches!(has_its_key, Err(Error::BadFollowing(BadFollowing::InRoster))));
 
-    eventually(async || !nodes[4].custody(old_root).unwrap().is_empty()).await;
+    eventually(async || !so_far(nodes[4].custody(old_root)).is_empty()).await;
     nodes.pop().unwrap().shutdown().await;
     // A quorum stays, and of the follower's upstreams only one.
     drop(nodes.pop());
@@ -87,7 +89,7 @@ async fn a_follower_is_ready_only_with_the_blocks_that_its_disk_lacked() {
     let nodes = Vec::from_iter((0..STAKED).map(start));
     ready(&nodes).await;
     let root = nodes[0].publish(0, block(0, 1_000_000)).await.unwrap().root();
-    eventually(async || !nodes[1].custody(root).unwrap().is_empty()).await;
+    eventually(async || !so_far(nodes[1].custody(root)).is_empty()).await;
 
     // The second one's only upstream lacks the block too at first.
     let first = node(&cluster, STAKED, &[1, 2]).other_followers(1).start().unwrap();

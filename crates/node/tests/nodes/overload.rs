@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use crate::common::{
     Cluster, MAX_BLOCK_BYTES, PATIENCE, advance, assert_everywhere, block, eventually, ready,
+    so_far,
 };
 use bytes::Bytes;
 use futures_util::FutureExt;
@@ -165,7 +166,7 @@ async fn holder() -> Holder {
     let node = cluster.start().await.remove(0);
     let commitment = node.publish(0, bytes.clone()).await.unwrap().commitment;
     let root = commitment.root();
-    eventually(async || node.custody(root).unwrap().len() >= commitment.layout().k()).await;
+    eventually(async || so_far(node.custody(root)).len() >= commitment.layout().k()).await;
     node.shutdown().await;
 
     let controls = Arc::new(Controls::default());
@@ -514,7 +515,7 @@ async fn a_deletion_that_waits_for_the_disk_takes_nothing_that_a_later_jump_has_
     let builder = || cluster.builder(0).retained_slots(100);
     let node = builder().disk(Arc::new(disk)).start().unwrap();
     let root = node.publish(0, bytes.clone()).await.unwrap().root();
-    eventually(async || !node.custody(root).unwrap().is_empty()).await;
+    eventually(async || !so_far(node.custody(root)).is_empty()).await;
 
     controls.syncs_hang.store(true, SeqCst);
     let supplier = node.clone();

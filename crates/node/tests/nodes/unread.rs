@@ -9,7 +9,7 @@ use swell_node::{Error, Node, Outcome, Root, Slot, Turns};
 use swell_protocol::{Header, ToSave};
 use swell_store::{Directory, Disk, File, Lock};
 
-use crate::common::{Cluster, PATIENCE, advance, block, eventually, key, ready};
+use crate::common::{Cluster, PATIENCE, advance, block, eventually, key, ready, so_far};
 use crate::rig::Store;
 
 /// Which call fails, for the files whose names end how.
@@ -176,7 +176,7 @@ async fn a_peer_whose_custody_is_unread_does_not_clear_a_wiped_node_to_sign_agai
     let cluster = Cluster::new(2);
     let nodes = cluster.start().await;
     let root = nodes[1].publish(1, block(1, 1000)).await.unwrap().root();
-    eventually(async || !nodes[0].custody(root).unwrap().is_empty()).await;
+    eventually(async || !so_far(nodes[0].custody(root)).is_empty()).await;
     for node in nodes {
         node.shutdown().await;
     }
@@ -388,7 +388,7 @@ async fn undoes_a_second_jump(call: &'static str) -> bool {
             reached = node.status().await.unwrap().swarm.slot;
             if slot != 142 {
                 let root = node.publish(slot, slot.to_le_bytes().to_vec()).await.unwrap().root();
-                eventually(async || !node.custody(root).unwrap().is_empty()).await;
+                eventually(async || !so_far(node.custody(root)).is_empty()).await;
             }
         }
         clock.skip_ms(seconds * 1000);
@@ -437,7 +437,7 @@ async fn without_its_record_a_node_that_has_undone_a_jump_doubts_no_set() {
     give(&node, &cluster, 500).await.unwrap();
     node.advance_slot(1_000_000).await.unwrap();
     let root = node.publish(1_000_000, block(1, 1000)).await.unwrap().root();
-    eventually(async || !node.custody(root).unwrap().is_empty()).await;
+    eventually(async || !so_far(node.custody(root)).is_empty()).await;
     node.shutdown().await;
     let node = start(&cluster, Some(("write", "slots"))).0;
     node.advance_slot(141).await.unwrap();
@@ -677,7 +677,7 @@ async fn a_restart_undoes_a_wrong_first_slot_though_the_disk_was_unread_at_the_s
     let builder = || cluster.builder(0).retained_slots(100);
     let node = builder().slot(500).start().unwrap();
     let root = node.publish(500, bytes.clone()).await.unwrap().root();
-    eventually(async || !node.custody(root).unwrap().is_empty()).await;
+    eventually(async || !so_far(node.custody(root)).is_empty()).await;
     node.shutdown().await;
 
     let refusal = Arc::new(Mutex::new(Some(("read", ".custody"))));
@@ -733,7 +733,7 @@ async fn a_block_that_was_supplied_in_its_own_slot_outlasts_a_jump_though_it_is_
     let builder = || cluster.builder(0).retained_slots(100).slot(500);
     let node = builder().start().unwrap();
     let root = node.publish(500, bytes.clone()).await.unwrap().root();
-    eventually(async || !node.custody(root).unwrap().is_empty()).await;
+    eventually(async || !so_far(node.custody(root)).is_empty()).await;
     // The slot has not been told, so this is owed from whichever slot the chain is really in.
     node.supply(bytes.clone()).await.unwrap();
     // By this answer the proposer's header is on its way to the disk again.
@@ -791,7 +791,7 @@ async fn a_header_that_is_unread_is_not_called_missing() {
     let cluster = Cluster::new(1);
     let node = cluster.builder(0).start().unwrap();
     let root = node.publish(0, block(1, 1000)).await.unwrap().root();
-    eventually(async || !node.custody(root).unwrap().is_empty()).await;
+    eventually(async || !so_far(node.custody(root)).is_empty()).await;
     node.shutdown().await;
     let (node, refusal) = start(&cluster, Some(("read", ".custody")));
     assert!(node.header(root).await.expect_err("it says that there is none").is_transient());
@@ -838,7 +838,7 @@ async fn a_supplied_block_that_shares_its_slot_with_a_signed_one_keeps_its_lease
     let (cluster, bytes) = (Cluster::new(1), block(1, 1000));
     let (node, _) = start_counting(&cluster, 10, None);
     let root = node.publish(10, bytes.clone()).await.unwrap().root();
-    eventually(async || !node.custody(root).unwrap().is_empty()).await;
+    eventually(async || !so_far(node.custody(root)).is_empty()).await;
     node.shutdown().await;
     // The chain is in slot 5,000, and has yet to say so.
     let (node, _) = start_counting(&cluster, 10, None);
@@ -881,7 +881,7 @@ async fn a_false_jump_from_a_guessed_slot_keeps_the_blocks_that_its_next_steps_e
     let cluster = Cluster::new(1);
     let (node, _) = start_counting(&cluster, 140, None);
     let root = node.publish(140, block(1, 1000)).await.unwrap().root();
-    eventually(async || !node.custody(root).unwrap().is_empty()).await;
+    eventually(async || !so_far(node.custody(root)).is_empty()).await;
     node.shutdown().await;
 
     let (node, refusal) = start_counting(&cluster, 0, Some(".custody"));
@@ -1140,7 +1140,7 @@ async fn a_header_is_not_called_missing_while_the_set_of_its_slot_is_unread() {
     let (node, _) = start(None, 20);
     node.set_validators(Cluster::set(20, &cluster.validators[..1])).await.unwrap();
     let root = node.publish(20, block(1, 1000)).await.unwrap().root();
-    eventually(async || !node.custody(root).unwrap().is_empty()).await;
+    eventually(async || !so_far(node.custody(root)).is_empty()).await;
     node.shutdown().await;
 
     // It may begin before that set, if the block has come early.
@@ -1163,7 +1163,7 @@ async fn a_restart_undoes_a_jump_though_only_the_false_slots_block_can_be_read_a
     for slot in [140, 1_000_000] {
         node.advance_slot(slot).await.unwrap();
         let root = node.publish(slot, block(slot as u8, 1000)).await.unwrap().root();
-        eventually(async || !node.custody(root).unwrap().is_empty()).await;
+        eventually(async || !so_far(node.custody(root)).is_empty()).await;
         roots.push(root);
     }
     node.shutdown().await;

@@ -21,7 +21,7 @@ use swell_protocol::{ChainId, SecretKey, Slot};
 use super::stamp::Stamp;
 use super::state::{Claim, State, merge};
 use super::{Guard, GuardError, GuardHistory, NAME};
-use crate::disk::{Directory, Disk, File, Lock};
+use crate::disk::{Directory, Disk, File, Lock, is_gone};
 use crate::frame::Seal;
 use crate::mutex::locked;
 use crate::options::Options;
@@ -172,10 +172,14 @@ impl SecondGuard {
             // The earlier file may return, as with its volume. It will lack signatures that voters know by its name, so
             // it must no longer match its stamp. Until then nothing is signed; a new process goes by the new file's name.
             let spoil = |old: Arc<dyn File>| old.write_at(old.bytes()?, &[0]).and(old.sync());
-            guard.file().and_then(spoil).map_err(|error| {
+            // A sync that has worked still says that the file is no longer at its path.
+            if let Err(error) = guard.file().and_then(spoil)
+                && !is_gone(&error)
+            {
                 let advice = "mount its volume again, or restart the node";
-                io::Error::other(format!("the file in use has gone ({error}); {advice}"))
-            })?;
+                let fault = format!("the file in use has gone ({error}); {advice}");
+                return Err(io::Error::other(fault));
+            }
         }
         if found.is_in_doubt {
             // A disk that loses sectors does not move the change time.

@@ -73,7 +73,7 @@ async fn deliver_in(
     slow.end();
     publication.dispersed(PATIENCE).await.unwrap();
     for node in nodes {
-        eventually(async || node.custody(root).unwrap().len() >= k).await;
+        eventually(async || crate::common::so_far(node.custody(root)).len() >= k).await;
     }
     root
 }
