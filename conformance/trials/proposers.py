@@ -92,9 +92,12 @@ async def proposers(net: Network, quick: bool) -> None:
     for _ in range(1 if quick else 5):
         victims = net.random.sample(net.nodes, 2)
         strikes = net.background(net.each(strike, victims, victims))
+        steady = [it for it in net.nodes if it not in victims]
         for _ in range(6 if quick else 12):
-            certificates += await play_slot(net, [it for it in net.nodes if it not in victims])
+            certificates += await play_slot(net, steady)
         await strikes
+        # A kill may fall in the last of those slots, and a wiped node then skips the next.
+        certificates += await play_slot(net, steady)
 
     epoch = net.file["epoch"][0] | {"first_slot": net.slot() + 1}
     refused = {"expect": [400], "why": "a BLS key needs its own proof of possession"}

@@ -1167,6 +1167,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [M122: the uplink of a stalled proposer idles](bug-M122-a-stalled-proposers-uplink-idles.md)
 - [M123: repeated outages spend the slack](bug-M123-repeated-outages-spend-the-slack.md)
 - [M124: an interrupted train is not paid for](bug-M124-an-interrupted-train-is-not-paid-for.md)
+- [M125: a stalled proposer overruns a shallow queue (open)](bug-M125-a-stalled-proposer-overruns-a-shallow-queue.md)
 - [M140: long ticks on cores that were not full, and at a proposer](bug-M140-long-ticks-on-cores-that-were-not-full.md)
 - [S42: a host with one peer signs a told slot of its successor](bug-S42-a-host-with-one-peer-signs-ahead.md)
 - [S43: a host whose clock is a slot ahead signs a slot of its successor](bug-S43-a-clock-that-is-a-slot-ahead.md)
@@ -1208,6 +1209,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [K32: an archive with thousands of old supplies got no new one recorded](bug-K32-an-archives-old-supplies.md)
 - [K33: a follower's supply under a wrong clock was not recorded](bug-K33-a-supply-under-a-wrong-clock.md)
 - [K41: an earlier folder of records overrides `guard_dir` (open)](bug-K41-an-earlier-folder-of-records-overrides-guard-dir.md)
+- [K42: a folder of records that is read late restores nothing (open)](bug-K42-a-folder-of-records-is-read-late.md)
 - [W210: a follower stayed in a false slot, and was ready with no blocks](bug-W210-ready-in-a-false-slot.md)
 - [W211: a follower was ready without a retained set, and its feed skipped that set's blocks](bug-W211-ready-without-a-retained-set.md)
 - [W212: an archive named a false proposer for a set that it had missed](bug-W212-a-false-proposer-for-a-missed-set.md)
@@ -1320,4 +1322,5 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [O78: a command over the Unix socket failed when it was stopped and continued](bug-O78-a-paused-command-fails.md)
 - [O79: one entry's region made each change rewrite the earlier epochs](bug-O79-a-region-rewrites-the-roster.md)
 - [O80: a slow save brings deleted validator sets back](bug-O80-a-slow-save-brings-deleted-sets-back.md)
+- [O81: the tests' waits for custody took no "ask again"](bug-O81-waits-for-custody-took-no-ask-again.md)
 - [Two scenarios that fail since the claims](bug-two-scenarios-that-the-claims-drew-anew.md)
