@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks that docs/known-issues.md and the tests that are expected to fail name each other."""
+"""Checks that the known issues and missed targets, and the tests that are expected to fail, name each other."""
 
 import ast
 import re
@@ -60,5 +60,6 @@ def problems(page: str) -> Iterator[str]:
 
 
 if __name__ == "__main__":
-    found = [f"{PAGE} {problem}" for problem in problems((ROOT / PAGE).read_text())]
+    _, targets = (ROOT / "docs/performance.md").read_text().split("## Missed targets")
+    found = [f"{PAGE} {problem}" for problem in problems((ROOT / PAGE).read_text() + targets)]
     sys.exit("\n".join(found) or None)

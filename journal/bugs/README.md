@@ -926,7 +926,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [W182: a replay listed a deleted block's slot as empty](bug-W182-a-replay-lists-a-deleted-slot-as-empty.md)
 - [W183: a clean move frees a round whose stream was withdrawn](bug-W183-a-move-frees-a-withdrawn-round.md)
 - [W184: a keeper's downtime turns an expired supply into a missing one](bug-W184-a-keepers-downtime-revives-a-supply.md)
-- [W185: a node that loses packets calls a block missing whose chunks it has confirmed (open)](bug-W185-loss-makes-an-owed-block-missing.md)
+- [W185: a node that loses packets calls a block missing whose chunks it has confirmed](bug-W185-loss-makes-an-owed-block-missing.md)
 - [W186: a node that gets only short packets gives a root's older header](bug-W186-short-packets-leave-an-older-header.md)
 - [W187: after the upgrade, replaced disks deny a named proposer's block](bug-W187-upgraded-copies-deny-a-named-block.md)
 - [W188: bytes that a cut-off proposer has just published again are called expired](bug-W188-republished-bytes-are-called-expired.md)

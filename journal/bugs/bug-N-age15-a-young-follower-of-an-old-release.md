@@ -1,4 +1,6 @@
-# N-age15: a young follower of 1192605 does not say expired (open)
+# N-age15: a young follower of 1192605 does not say expired
+
+**Closed** when custody and signing were rebuilt. [The review of the known issues](../known-issues-after-the-ledger.md) has its test or argument. The rest of this file is from before that.
 
 **Who found it.** A tester. It is what is left of N-last3.
 

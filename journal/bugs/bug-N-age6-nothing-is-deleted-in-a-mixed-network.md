@@ -1,4 +1,6 @@
-# N-age6: in a mixed network some nodes delete no supplied block (open)
+# N-age6: in a mixed network some nodes delete no supplied block
+
+**Closed** when custody and signing were rebuilt. [The review of the known issues](../known-issues-after-the-ledger.md) has its test or argument. The rest of this file is from before that.
 
 **Who found it.** A tester.
 

@@ -1,4 +1,6 @@
-# N-brim2: a follower does not call an incomplete block expired (open)
+# N-brim2: a follower does not call an incomplete block expired
+
+**Closed** when custody and signing were rebuilt. [The review of the known issues](../known-issues-after-the-ledger.md) has its test or argument. The rest of this file is from before that.
 
 **Who found it.** A tester.
 

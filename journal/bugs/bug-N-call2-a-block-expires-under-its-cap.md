@@ -1,4 +1,6 @@
-# N-call2: followers never get a block that expires before its proposer's cap ends (open)
+# N-call2: followers never get a block that expires before its proposer's cap ends
+
+**Closed** by [the cap as a credit](../the-cap-as-credit.md). The rest of this file is from before that.
 
 **Who found it.** A tester.
 

@@ -1,4 +1,6 @@
-# N-core4: a healed cut stalls new blocks (open)
+# N-core4: a healed cut stalls new blocks
+
+**Closed** by [the cap as a credit](../the-cap-as-credit.md). The rest of this file is from before that.
 
 **Found by** a tester, with four unchanged nodes and slots of 50 ms. One was cut off for 110 s, and went on publishing.
 

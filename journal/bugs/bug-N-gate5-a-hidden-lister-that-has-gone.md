@@ -1,4 +1,6 @@
-# N-gate5: behind NAT, a lister that has gone holds up a refill for minutes (open)
+# N-gate5: behind NAT, a lister that has gone holds up a refill for minutes
+
+**Closed** when custody and signing were rebuilt. [The review of the known issues](../known-issues-after-the-ledger.md) has its test or argument. The rest of this file is from before that.
 
 **Who found it.** A tester.
 

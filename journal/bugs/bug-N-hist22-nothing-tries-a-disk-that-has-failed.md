@@ -1,4 +1,6 @@
-# N-hist22: nothing tries a disk that has failed (open)
+# N-hist22: nothing tries a disk that has failed
+
+**Closed** when custody and signing were rebuilt. [The review of the known issues](../known-issues-after-the-ledger.md) has its test or argument. The rest of this file is from before that.
 
 **Who found it.** A random history (153031), after the fix of [N-hist13](bug-N-hist13-one-failed-save-stopped-a-refill.md).
 

@@ -1,4 +1,6 @@
-# N-keep10: a root that was deleted long ago is missing again (open)
+# N-keep10: a root that was deleted long ago is missing again
+
+**Closed by a change of definition:** only a get that names a slot [says *expired*](../../docs/guarantees.md#what-an-answer-means). The rest of this file is from before that.
 
 **Who found it.** Reading the documents, which had gained this limit as an exception. `1192605` has the same limit, and forgets all at a restart.
 

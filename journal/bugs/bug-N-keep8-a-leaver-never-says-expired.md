@@ -1,4 +1,6 @@
-# N-keep8: a validator that has left never says expired (open)
+# N-keep8: a validator that has left never says expired
+
+**Closed by a change of definition:** only a get that names a slot [says *expired*](../../docs/guarantees.md#what-an-answer-means). The rest of this file is from before that.
 
 **Who found it.** A tester, in the mend of W12.
 

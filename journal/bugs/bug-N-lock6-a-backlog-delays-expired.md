@@ -1,4 +1,6 @@
-# N-lock6: a long backlog at a follower delays expired (open)
+# N-lock6: a long backlog at a follower delays expired
+
+**Closed** when custody and signing were rebuilt. [The review of the known issues](../known-issues-after-the-ledger.md) has its test or argument. The rest of this file is from before that.
 
 **Who found it.** A tester, in the mend of [N-reach3](bug-N-reach3-expired-in-a-backlog-or-a-hop-further.md), whose cost it is.
 

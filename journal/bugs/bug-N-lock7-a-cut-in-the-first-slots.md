@@ -1,4 +1,6 @@
-# N-lock7: in a chain's first slots a follower never learns of a cut (open)
+# N-lock7: in a chain's first slots a follower never learns of a cut
+
+**Closed** when custody and signing were rebuilt. [The review of the known issues](../known-issues-after-the-ledger.md) has its test or argument. The rest of this file is from before that.
 
 **Who found it.** A tester, in the mend of [N-close4](bug-N-close4-a-waiting-follower-never-learns-of-a-cut.md).
 

@@ -1,4 +1,6 @@
-# N-lock8: behind NAT, two lagging links pass for a cut (open)
+# N-lock8: behind NAT, two lagging links pass for a cut
+
+**Closed** when custody and signing were rebuilt. [The review of the known issues](../known-issues-after-the-ledger.md) has its test or argument. The rest of this file is from before that.
 
 **Who found it.** A tester, in the mend of [N-gate1](bug-N-gate1-half-of-the-links-hid-a-cut.md), which brought it.
 

@@ -1,4 +1,6 @@
-# N-moor3: a slow disk behind NAT is given up (open)
+# N-moor3: a slow disk behind NAT is given up
+
+**Closed** when custody and signing were rebuilt. [The review of the known issues](../known-issues-after-the-ledger.md) has its test or argument. The rest of this file is from before that.
 
 **Who found it.** A tester, in the attack on the fix of [N-yard2](bug-N-yard2-a-slow-disk-passed-for-a-liar.md), which had left it.
 

@@ -1,4 +1,6 @@
-# N-rim1: an emptied node of a large set skips those that it asks during its own outage (open)
+# N-rim1: an emptied node of a large set skips those that it asks during its own outage
+
+**Closed** when custody and signing were rebuilt. [The review of the known issues](../known-issues-after-the-ledger.md) has its test or argument. The rest of this file is from before that.
 
 **Who found it.** A tester, in the attack on the fix of [N-yard3](bug-N-yard3-a-large-set-lost-supplied-blocks.md). Without that fix the blocks are lost with no outage too.
 

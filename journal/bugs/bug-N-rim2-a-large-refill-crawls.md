@@ -1,4 +1,6 @@
-# N-rim2: in a large set, a refill of many validators' supplied blocks crawls (open)
+# N-rim2: in a large set, a refill of many validators' supplied blocks crawls
+
+**Closed** when custody and signing were rebuilt. [The review of the known issues](../known-issues-after-the-ledger.md) has its test or argument. The rest of this file is from before that.
 
 **Who found it.** A tester, in the attack on the fix of [N-yard3](bug-N-yard3-a-large-set-lost-supplied-blocks.md). The long wait came with that fix, and without it far more is lost.
 

@@ -1,4 +1,6 @@
-# N-rim3: in a large set, a node that loses its directory while it runs asks only its links (open)
+# N-rim3: in a large set, a node that loses its directory while it runs asks only its links
+
+**Closed** when custody and signing were rebuilt. [The review of the known issues](../known-issues-after-the-ledger.md) has its test or argument. The rest of this file is from before that.
 
 **Who found it.** A tester, beside the fix of [N-yard3](bug-N-yard3-a-large-set-lost-supplied-blocks.md). It is older than that.
 

@@ -1,4 +1,6 @@
-# N-seat6: a key that has run from a copy still passes for new in the original (open)
+# N-seat6: a key that has run from a copy still passes for new in the original
+
+**Closed** when custody and signing were rebuilt. [The review of the known issues](../known-issues-after-the-ledger.md) has its test or argument. The rest of this file is from before that.
 
 **Found by** a tester.
 

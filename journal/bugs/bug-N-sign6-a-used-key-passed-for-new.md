@@ -1,4 +1,6 @@
-# N-sign6: a used key can pass for new, and sign a slot again (open)
+# N-sign6: a used key can pass for new, and sign a slot again
+
+**Closed** when custody and signing were rebuilt. [The review of the known issues](../known-issues-after-the-ledger.md) has its test or argument. The rest of this file is from before that.
 
 **Found by** reading the code of [N-tool12](bug-N-tool12-a-key-stayed-new.md), and shown on real nodes.
 

@@ -1,4 +1,6 @@
-# N-weir2: a stayer that was emptied and restarted shuts out an emptied leaver (open)
+# N-weir2: a stayer that was emptied and restarted shuts out an emptied leaver
+
+**Closed** when custody and signing were rebuilt. [The review of the known issues](../known-issues-after-the-ledger.md) has its test or argument. The rest of this file is from before that.
 
 **Who found it.** A tester. It is what the fix of [N-marrow4](bug-N-marrow4-restarted-leavers-shut-each-other-out.md) has left, and shows at `e7a5c4a2` too.
 

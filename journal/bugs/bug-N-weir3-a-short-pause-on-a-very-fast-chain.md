@@ -1,4 +1,6 @@
-# N-weir3: a short pause on a very fast chain is not taken for a cut (open)
+# N-weir3: a short pause on a very fast chain is not taken for a cut
+
+**Closed** when custody and signing were rebuilt. [The review of the known issues](../known-issues-after-the-ledger.md) has its test or argument. The rest of this file is from before that.
 
 **Who found it.** A tester. It is what the fix of [N-end2](bug-N-end2-a-pause-with-told-slots.md) has left, and shows at `e7a5c4a2` too.
 

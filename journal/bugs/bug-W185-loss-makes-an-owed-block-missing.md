@@ -1,4 +1,6 @@
-# W185: a node that loses packets calls a block missing whose chunks it has confirmed (open)
+# W185: a node that loses packets calls a block missing whose chunks it has confirmed
+
+**Closed:** a node that holds a part of a block [says "ask again"](../../docs/guarantees.md#catching-up). The rest of this file is from before that.
 
 **Found by** the fourth test of the record.
 
