@@ -1167,7 +1167,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [M122: the uplink of a stalled proposer idles](bug-M122-a-stalled-proposers-uplink-idles.md)
 - [M123: repeated outages spend the slack](bug-M123-repeated-outages-spend-the-slack.md)
 - [M124: an interrupted train is not paid for](bug-M124-an-interrupted-train-is-not-paid-for.md)
-- [M125: a stalled proposer overruns a shallow queue (open)](bug-M125-a-stalled-proposer-overruns-a-shallow-queue.md)
+- [M125: a stalled proposer overruns a shallow queue](bug-M125-a-stalled-proposer-overruns-a-shallow-queue.md)
 - [M140: long ticks on cores that were not full, and at a proposer](bug-M140-long-ticks-on-cores-that-were-not-full.md)
 - [S42: a host with one peer signs a told slot of its successor](bug-S42-a-host-with-one-peer-signs-ahead.md)
 - [S43: a host whose clock is a slot ahead signs a slot of its successor](bug-S43-a-clock-that-is-a-slot-ahead.md)

@@ -415,6 +415,9 @@ impl Capacity {
             true => self.stalls = Stalls::default(),
             false => self.stalls.on_timer(now, view.lateness),
         }
+        if view.is_seeding && self.up().is_dropping {
+            self.stalls.on_drops(now);
+        }
         for gauge in &mut self.gauges {
             gauge.controller.set_starved(self.cpu.is_starved(now));
             gauge.controller.on_block(view.live_block_bytes, self.is_local);

@@ -12,6 +12,8 @@ const LEAST: Duration = Duration::from_millis(12);
 const LONGEST: Duration = Duration::from_millis(60);
 /// Stalls recur if there were so many within this time. A single pause says nothing of the next moments.
 const RECURRING: (usize, Duration) = (3, Duration::from_secs(3));
+/// Once the uplink has dropped seeds, no longer queue is made for this long.
+const AFTER_DROPS: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Stalls {
@@ -19,6 +21,8 @@ pub(super) struct Stalls {
     ends: [Option<Time>; RECURRING.0],
     /// The longest of late. A timer is due at any point of a stall, so most are less late than their stall is long.
     peak: Duration,
+    /// Until when the router is taken to hold too little for such a queue.
+    shallow_until: Time,
 }
 
 impl Stalls {
@@ -30,10 +34,17 @@ impl Stalls {
         }
     }
 
-    /// The length of the stalls to expect, which is zero unless they recur.
+    /// The uplink has dropped seeds. If their longer queue may be why, an idle uplink costs less.
+    pub fn on_drops(&mut self, now: Time) {
+        if !self.expected(now).is_zero() {
+            self.shallow_until = now + AFTER_DROPS;
+        }
+    }
+
+    /// The length of the stalls to queue for, which is zero unless they recur and the router can hold that.
     pub fn expected(&self, now: Time) -> Duration {
         let recur = self.ends.iter().all(|end| end.is_some_and(|end| now - end < RECURRING.1));
-        if recur { self.peak } else { Duration::ZERO }
+        if recur && now >= self.shallow_until { self.peak } else { Duration::ZERO }
     }
 }
 
