@@ -40,6 +40,8 @@ pub struct Config {
     pub max_up: Option<f64>,
     /// The most that it lets peers send to it, likewise.
     pub max_down: Option<f64>,
+    /// How long a client's call to publish may take to reach the engine. The proposer's cap counts from the call.
+    pub call_delay: Duration,
     /// The most that blocks take in memory, if that is to be less than six of the largest. Tests
     /// and fuzzers set it, so that a few small blocks fill the memory .
     pub max_memory_bytes: Option<NonZeroU64>,
@@ -118,6 +120,7 @@ impl Config {
             slots_follow_clock: true,
             max_up: None,
             max_down: None,
+            call_delay: Duration::ZERO,
             max_memory_bytes: None,
             remembered: None,
             guard_mode: GuardMode::Peers,

@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 use swell_codec::Root;
 
 use super::credit::{BURST, Credit, release_rate};
+use super::lead::Lead;
 use super::tokens::Tokens;
 use crate::cx::Cx;
 use crate::signal::Alias;
@@ -44,13 +45,14 @@ pub(super) struct Cap {
     advanced: f64,
     /// A lower bound on the advance and on each credit's spare bytes, while any of them binds.
     upkeep: Option<Tokens>,
+    pub lead: Lead,
 }
 
 impl Cap {
     pub fn new(now: Time) -> Self {
-        let (credits, newest, twins, reasons) = Default::default();
+        let (credits, newest, twins, reasons, lead) = Default::default();
         let advance = Tokens::new(now, BURST, release_rate(0), BURST);
-        Self { credits, newest, twins, reasons, advance, advanced: 0.0, upkeep: None }
+        Self { credits, newest, twins, reasons, advance, advanced: 0.0, upkeep: None, lead }
     }
 
     /// What upkeep may spend, if it has a limit at present.
@@ -95,6 +97,9 @@ impl Cap {
     /// Limits the advance to this rate until the given time. A restart begins with nothing, so that
     /// this process and the earlier one keep the bound together.
     pub fn begin_advance(&mut self, now: Time, reason: Advance, rate: f64, until: Time) {
+        if self.upkeep.is_none() {
+            self.lead.on_capped(now);
+        }
         if self.reasons.insert(reason, (rate, until)).is_none() && reason == Advance::Restart {
             self.pay_from_advance(now, self.advance.at(now) as usize);
         }
@@ -114,7 +119,13 @@ impl Cap {
 
     /// Gives a block that was published at `start` its credit, with what the advance has left of the burst.
     pub fn earn(&mut self, now: Time, block: Alias, start: Time, block_bytes: u64) {
-        self.insert(now, block, Credit::new(now, start, block_bytes, self.advance.at(now)));
+        let mut credit = Credit::new(now, start, block_bytes, self.advance.at(now));
+        let lead_bytes = self.lead.take(release_rate(block_bytes));
+        // Items and slices may need the same bytes for their own debt.
+        if !self.reasons.keys().any(|reason| matches!(reason, Advance::Items(_))) {
+            credit.deduct(now, 0, lead_bytes);
+        }
+        self.insert(now, block, credit);
     }
 
     pub fn insert(&mut self, now: Time, block: Alias, credit: Credit) {
@@ -176,7 +187,7 @@ impl Cap {
     }
 
     pub fn pay_for_upkeep(&mut self, now: Time, bytes: usize) {
-        let Some(upkeep) = &mut self.upkeep else { return };
+        let Some(upkeep) = &mut self.upkeep else { return self.lead.on_upkeep(now, bytes) };
         upkeep.take(now, bytes);
         self.credits.values_mut().for_each(|credit| credit.pay_for_control(now, bytes));
         if !self.reasons.is_empty() {

@@ -20,6 +20,7 @@ mod control;
 mod credit;
 mod draws;
 mod items;
+mod lead;
 mod restart;
 mod scavenger;
 mod tokens;
@@ -38,6 +39,7 @@ pub(crate) use self::credit::{WINDOW, allowance_bytes};
 use self::draws::Draws;
 pub(crate) use self::draws::{Reach, can_refer, can_serve};
 use self::items::{Items, Payer};
+use self::lead::Lead;
 use self::restart::Restart;
 use self::scavenger::Scavenger;
 use crate::bucket::Bucket;
@@ -295,6 +297,11 @@ impl Egress {
 
     pub fn with_ceiling(self, ceiling: Option<f64>) -> Self {
         Self { ceiling, ..self }
+    }
+
+    pub fn with_call_delay(mut self, delay: Duration) -> Self {
+        self.cap.lead = Lead::new(delay);
+        self
     }
 
     /// Takes in the uplink's rate, and whether a live block is on the wire.

@@ -171,6 +171,32 @@ fn what_the_transport_has_sent_unasked_is_taken_from_the_allowance() {
     rig.egress.check_invariants(|_| true);
 }
 
+/// What a proposer of 1 MB sends in the 6 s from a call that waits this long, and that 50 kB of upkeep follow at once.
+fn sent_since_call(wait: Duration) -> u64 {
+    let mut rig = Rig::new(FAST);
+    rig.egress = Egress::new(START, Tuning::default(), FAST).with_call_delay(ms(250));
+    rig.control(PEER, 1_000_000);
+    rig.wait(ms(500), true);
+    let before_call = rig.total();
+    rig.control(PEER, 50_000);
+    rig.wait(wait, true);
+    rig.publish(1_000_000);
+    rig.send_all(ms(6000) - wait);
+    rig.total() - before_call
+}
+
+#[test]
+fn upkeep_that_left_while_the_call_was_on_its_way_counts_against_the_cap() {
+    let sent = sent_since_call(ms(200));
+    assert!((2_340_000..=2_400_000).contains(&sent), "{sent}");
+}
+
+#[test]
+#[should_panic(expected = "over the cap")]
+fn known_issue_a_long_wait_of_the_call_is_not_paid_for() {
+    assert!(sent_since_call(ms(500)) <= 2_400_000, "over the cap");
+}
+
 #[test]
 fn a_block_that_has_spread_leaves_its_allowance_to_upkeep_and_still_keeps_the_cap() {
     let mut rig = Rig::new(FAST);

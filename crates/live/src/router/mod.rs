@@ -178,7 +178,8 @@ impl Live {
             holders: Holders::new(),
             watchers: Watchers::default(),
             egress: Egress::new(now, tuning.egress, peers.capacity.send_rate())
-                .with_ceiling(config.max_up),
+                .with_ceiling(config.max_up)
+                .with_call_delay(config.call_delay),
             serving: Serving::new(now, &config),
             follower: Follower::new(now, &config),
             reminder: Reminder::new(now, config.remembered),

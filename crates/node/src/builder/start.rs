@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use swell_protocol::custody::{self, DiskNews};
 use swell_protocol::signing::GrantNews;
@@ -29,6 +30,9 @@ use crate::transport::{Kind, Transport};
 use crate::unattended::Attendant;
 use crate::validators::ValidatorSet;
 
+/// A publish waits for the API's thread and then for the network's, which takes this long on a starved host.
+const CALL_DELAY: Duration = Duration::from_millis(250);
+
 impl Builder {
     /// Opens the data directory and the socket, and starts the node's threads. It blocks briefly.
     pub fn start(self) -> Result<Node, StartError> {
@@ -37,6 +41,7 @@ impl Builder {
         let Self { mut config, clock, .. } = self;
         let calendar = config.calendar();
         config.slots_follow_clock = self.genesis_unix_ms.is_some();
+        config.call_delay = CALL_DELAY;
         let refused = |cause| StartError::Store { path: self.data_dir.clone(), cause };
         let directory = directory(self.disk, &self.data_dir).map_err(refused)?;
         // If the directory cannot be listed now, the store announces its mark later.
