@@ -88,6 +88,7 @@ groups:
         expr: >-
           increase(swell_blocks_total{event="published"}[10m])
           - ignoring (event) increase(swell_blocks_total{event="dispersed"}[10m]) > 0.5
+          unless ignoring (event) increase(swell_blocks_total{event="uncertifiable"}[10m]) > 0
         for: 1m
         labels: { severity: critical }
         annotations:

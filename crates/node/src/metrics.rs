@@ -11,7 +11,9 @@ use prometheus::{
 };
 use serde::Serialize;
 use swell_protocol::wire::VERSIONS;
-use swell_protocol::{BYTES_PER_MBIT, BlockId, Calendar, Confidence, Event as News, Slot};
+use swell_protocol::{
+    BYTES_PER_MBIT, BlockId, Calendar, Certificate, Confidence, Event as News, Slot, Swarm,
+};
 use swell_store::FORMAT_VERSION;
 
 use crate::status::{Counts, ItemsStatus, Status};
@@ -20,8 +22,8 @@ use crate::status::{Counts, ItemsStatus, Status};
 const DELIVERY_BUCKETS_S: [f64; 14] =
     [0.1, 0.25, 0.5, 0.75, 1.0, 1.25, 1.5, 1.75, 2.0, 2.5, 3.0, 4.0, 6.0, 12.0];
 
-const BLOCK_EVENTS: [&str; 6] =
-    ["announced", "available", "invalid", "missing", "published", "dispersed"];
+const BLOCK_EVENTS: [&str; 7] =
+    ["announced", "available", "invalid", "missing", "published", "dispersed", "uncertifiable"];
 
 /// So many blocks of each kind are remembered: more than can be published again, or be on their way at once.
 const MAX_REMEMBERED: usize = 1024;
@@ -56,9 +58,11 @@ impl Metrics {
     }
 
     /// Counts something that happened during `slot`.
-    pub fn observe(&mut self, slot: Slot, news: &News) {
-        // A block that was announced later was fetched, not delivered, and its time means nothing.
-        let is_live = |block: &BlockId| block.slot >= *self.calendar.live(slot).start();
+    pub fn observe(&mut self, slot: Slot, news: &News, part: impl Fn(Slot) -> Part) {
+        // A block that was announced later, or to an outsider, was fetched and not delivered. Its time means nothing.
+        let is_live = |block: &BlockId| {
+            block.slot >= *self.calendar.live(slot).start() && part(block.slot) != Part::Outsider
+        };
         let event = match news {
             News::Announced(header, _) => {
                 if is_live(&header.id()) {
@@ -66,7 +70,12 @@ impl Metrics {
                 }
                 "announced"
             }
-            News::Available(_, timing) if timing.verdict.is_zero() => "published",
+            News::Available(block, timing) if timing.verdict.is_zero() => {
+                if part(block.slot) == Part::Dominant {
+                    self.blocks.with_label_values(&["uncertifiable"]).inc();
+                }
+                "published"
+            }
             News::Available(block, timing) => {
                 if self.awaited.remove(block) || is_live(block) {
                     self.delivery_seconds.observe(timing.verdict.as_secs_f64());
@@ -112,6 +121,28 @@ impl Metrics {
         #[cfg(target_os = "linux")]
         add(Box::new(prometheus::process_collector::ProcessCollector::for_self()));
         TextEncoder::new().encode_to_string(&registry.gather()).expect(WELL_FORMED)
+    }
+}
+
+/// What a node is to the validator set of a slot.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Part {
+    /// A validator of other sets only, which gets no block unasked.
+    Outsider,
+    /// A follower, or a validator whose blocks can be certified.
+    Receiver,
+    /// A validator whose peers have too little stake for that.
+    Dominant,
+}
+
+impl Part {
+    pub fn of(swarm: &Swarm, slot: Slot) -> Self {
+        let epoch = swarm.live().members().epoch_of(slot).filter(|_| !swarm.is_follower());
+        match epoch.map(|it| (it, it.find(&swarm.key()))) {
+            Some((_, None)) => Self::Outsider,
+            Some((epoch, Some(me))) if !Certificate::is_obtainable(epoch, me) => Self::Dominant,
+            _ => Self::Receiver,
+        }
     }
 }
 
@@ -272,7 +303,11 @@ mod tests {
         let config = Config::new(ChainId::named("test"), SecretKey::from_bytes([1; 32]), [0; 32]);
         let mut metrics = Metrics::new(config.calendar());
         for is_valid in [false, true] {
-            metrics.observe(0, &News::Verdict(swell_codec::Root::from_bytes([0; 32]), is_valid));
+            metrics.observe(
+                0,
+                &News::Verdict(swell_codec::Root::from_bytes([0; 32]), is_valid),
+                |_| Part::Receiver,
+            );
         }
         assert_eq!(metrics.blocks.with_label_values(&["invalid"]).get(), 1);
     }

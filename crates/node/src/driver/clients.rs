@@ -110,7 +110,7 @@ impl Clients {
     /// Passes on something that has just happened.
     pub fn tell(&mut self, swarm: &Swarm, news: News) {
         #[cfg(feature = "metrics")]
-        self.metrics.observe(swarm.slot(), &news);
+        self.metrics.observe(swarm.slot(), &news, |slot| crate::metrics::Part::of(swarm, slot));
         match &news {
             News::Dispersed(certificate) => {
                 self.certificates.answer(&certificate.header.id(), certificate);

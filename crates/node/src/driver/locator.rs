@@ -48,6 +48,10 @@ impl Locator {
         }
     }
 
+    pub fn advertises(&self) -> bool {
+        !self.advertised.is_empty()
+    }
+
     pub fn poll_input(&mut self) -> Option<swell_protocol::Input> {
         self.news.pop_front().map(swell_protocol::Input::Addresses)
     }

@@ -1,6 +1,6 @@
 //! When a process that cannot sign leaves its key to a spare.
 //!
-//! One process of a key has the links. If its guard file or its validator set stops every signature, it would keep a sound spare
+//! One process of a key has the links. If its guard file, its validator set or its address stops every signature, it would keep a sound spare
 //! from them. So it gives up its shared guard's lease, or without such a guard hands the key over as a clean stop does.
 //! It cannot know that the spare is sound. A spare that is not gives the key back in the same way.
 
@@ -78,13 +78,27 @@ impl Driver {
         }
     }
 
+    /// True if the roster's address for this key seems to be another host's. Two such processes can never link.
+    fn is_out_of_reach(&self) -> bool {
+        let members = self.swarm().live().members();
+        let epoch = members.current_epoch();
+        let own = epoch.find(&members.key()).and_then(|it| epoch.validator(it));
+        own.is_some_and(|it| it.address.is_some())
+            && !(self.transport.has_been_dialled || self.locator.advertises())
+    }
+
     /// True if something stops every signature here, and may not stop a twin's.
     fn cannot_sign(&mut self) -> bool {
         use Reason::{Ahead, Behind, LacksSet, Outvoted, SetDisputed, SetEnded};
-        matches!(
-            self.readiness(),
-            Err(Ahead | Behind | LacksSet | Outvoted | SetDisputed | SetEnded)
-        ) || self.guards.files.is_failing()
+        let is_stopped = match self.readiness() {
+            Err(Ahead | Behind | LacksSet | Outvoted | SetDisputed | SetEnded) => true,
+            Err(Reason::NoQuorum | Reason::Signing(Hindrance::KeyIsContested)) => {
+                self.is_out_of_reach()
+            }
+            _ => false,
+        };
+        is_stopped
+            || self.guards.files.is_failing()
             || matches!(self.guards.fault(), Some(GuardFault::Denied(_)))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use swell_protocol::{GuardNews, Hindrance, Input};
+use swell_protocol::{GuardNews, Input};
 use tokio::time::{Instant, sleep};
 
 use super::Node;
@@ -24,7 +24,7 @@ impl Node {
             return Err(Error::FollowerNotPromoted);
         }
         let promote = |driver: &mut Driver| {
-            if driver.swarm().hindrance() != Some(Hindrance::Standby) {
+            if !driver.swarm().hears_claimant() {
                 driver.handle(Input::Guard(GuardNews::Promote));
             }
             driver.guards.status(driver.swarm())

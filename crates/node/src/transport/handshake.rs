@@ -199,6 +199,7 @@ impl Transport {
             };
         }
 
+        self.has_been_dialled |= was_accepted && matches!(kind, Kind::Validator);
         let old = self.by_peer.get(&peer).and_then(|old| self.sessions[old.0].as_ref());
         let has_crossed = old.is_some_and(|old| old.stage == Stage::Unconfirmed(peer));
         if self.twins.is_standby() {

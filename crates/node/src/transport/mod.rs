@@ -120,6 +120,8 @@ pub struct Transport {
     pub refusals: BTreeMap<PeerId, Slot>,
     /// When a key that no set has last dialled as a validator.
     pub unknown_validator_at: Option<Instant>,
+    /// True once a validator has dialled this process.
+    pub has_been_dialled: bool,
     /// The address records that strangers may ask for.
     pub records: lookup::Records,
     settings: QuicSettings,
@@ -174,6 +176,7 @@ impl Transport {
             slot: 0,
             refusals: BTreeMap::new(),
             unknown_validator_at: None,
+            has_been_dialled: false,
             records: lookup::Records::default(),
             places: Places::default(),
             endpoint: settings.endpoint(),

@@ -25,6 +25,11 @@ impl Swarm {
         self.signer.hears_holder(self.now)
     }
 
+    /// True while this process stands by for a twin that is no spare.
+    pub fn hears_claimant(&self) -> bool {
+        self.signer.hears_claimant(self.now)
+    }
+
     /// True while a twin is heard to stand by, and so could take over.
     pub fn hears_spare(&self) -> bool {
         self.signer.hears_spare(self.now)

@@ -44,7 +44,7 @@ pub enum GrantNews {
 pub(crate) enum Authority {
     /// None, since its twin may be granting them.
     None,
-    /// Only those whose askers still have leases from its predecessor.
+    /// Only those whose askers still have leases from its predecessor, and those that it has renewed so.
     Renewals,
     #[default]
     Full,
@@ -58,6 +58,8 @@ pub(crate) struct Grantor {
     /// The highest slot of earlier processes.
     pub stopped_in: Option<Slot>,
     authority: Authority,
+    /// The keys that it has granted under that authority. Its predecessor's lease was to the same holder.
+    renewed: BTreeSet<PublicKey>,
     grants: BTreeMap<PublicKey, Grant>,
     releases: BTreeMap<PublicKey, Release>,
     /// The slots of each key's slices that this process has seen.
@@ -176,9 +178,11 @@ impl Grantor {
 
     /// A process that loses its authority tells its askers, since its packets would go on renewing their leases.
     pub fn set_authority(&mut self, cx: &mut Cx, authority: Authority) {
-        if std::mem::replace(&mut self.authority, authority) == authority
-            || authority != Authority::None
-        {
+        if std::mem::replace(&mut self.authority, authority) == authority {
+            return;
+        }
+        self.renewed.clear();
+        if authority != Authority::None {
             return;
         }
         let granted = self.askers.iter().filter(|(_, it)| it.is_granted);
@@ -312,7 +316,7 @@ impl Grantor {
         };
         let is_allowed = match self.authority {
             Authority::None => false,
-            Authority::Renewals => claim.is_renewal || *is_granted,
+            Authority::Renewals => claim.is_renewal || *is_granted || self.renewed.contains(key),
             Authority::Full => true,
         };
         if !is_allowed && !last.is_some_and(|it| case.shares_guard(&it)) {
@@ -330,6 +334,9 @@ impl Grantor {
         }
         grant.heard_in = grant.heard_in.max(claim.slot);
         self.grants.insert(*key, grant);
+        if self.authority == Authority::Renewals && claim.is_renewal {
+            self.renewed.insert(*key);
+        }
         let stopped = case.released.and_then(|it| it.released.0.first());
         if !claim.is_copy && claim.ancestors.0.iter().any(|it| Some(&it.0) == stopped) {
             self.releases.remove(key);

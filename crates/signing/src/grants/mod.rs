@@ -63,6 +63,8 @@ pub(crate) struct Grants {
     /// True if no sample may stand in for the voters, since this disk knows of a twin.
     needs_voters: bool,
     pub rivalry: Rivalry,
+    /// True if the last holder has handed the key to this process by name, and the voters have yet to hear that it has won.
+    pub is_successor: bool,
     pub sampled: Sampled,
     pub refusals: Refusals,
     confirmations: Confirmations,
@@ -272,7 +274,10 @@ impl Grants {
         let rival = |peer| passed(peer).map(|it| taken::rival(&it.offer));
         let is_settled = |peer| rival(peer).is_some_and(|it| it <= Rival::Replaced);
         let has_passed = |peer| passed(peer).is_some_and(|it| it.blank_since.is_none());
+        // Only one process can be so named, so it needs no more than an heir does.
+        let is_handed_over = |peer| rival(peer).is_some_and(|it| it <= Rival::Stopped);
         voters.is_majority(is_settled)
+            || (self.is_successor && voters.is_majority(is_handed_over))
             || (self.rivalry != Rivalry::SilentTwin && voters.has_two_thirds(is_settled))
             || voters.can_revoke(|peer| rival(peer).is_some_and(|it| it != Rival::Lease))
             || (voters.can_revoke(has_passed)

@@ -161,6 +161,11 @@ impl Signer {
         self.is_standby(now) && self.twins.winner >= Some(Rank::Active)
     }
 
+    /// True while this process stands by for a twin that has the key, or may be about to get it. Another spare is neither.
+    pub fn hears_claimant(&self, now: Time) -> bool {
+        self.is_standby(now) && self.twins.winner != Some(Rank::Spare)
+    }
+
     /// True while a twin is heard to stand by.
     pub fn hears_spare(&self, now: Time) -> bool {
         self.twins.has_yielded(now)
