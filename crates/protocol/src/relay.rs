@@ -60,6 +60,28 @@ impl Node<'_> {
     }
 }
 
+/// This node's wall clock, by which signed statements are dated. It is read once, at the start.
+#[derive(Clone, Copy)]
+pub struct WallClock {
+    started_unix_ms: u64,
+    started_at: Time,
+}
+
+impl WallClock {
+    pub fn new(config: &Config, now: Time) -> Self {
+        Self { started_unix_ms: config.started_unix_ms, started_at: now }
+    }
+
+    pub fn unix_ms(self, now: Time) -> u64 {
+        self.started_unix_ms.saturating_add((now - self.started_at).as_millis() as u64)
+    }
+
+    /// How far another clock's time is ahead of this one's.
+    pub fn lead_ms(self, now: Time, time_ms: u64) -> i128 {
+        i128::from(time_ms) - i128::from(self.unix_ms(now))
+    }
+}
+
 pub struct Child<Sent> {
     /// Each key that it wants, and what it has been sent of that.
     pub wanted: BTreeMap<PublicKey, Sent>,

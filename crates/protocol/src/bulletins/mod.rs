@@ -24,7 +24,7 @@ use self::log::{Fit, Log, Sent};
 use self::scribe::{HEARTBEAT, Scribe};
 use self::stand_in::{Fresh, StandIn};
 use crate::custody::Custody;
-use crate::relay::{Child, Cost, Node, PATIENCE, Relay};
+use crate::relay::{Child, Cost, Node, PATIENCE, Relay, WallClock};
 
 /// The most by which an author's clock may be ahead of a reader's.
 const SKEW: Duration = Duration::from_secs(1);
@@ -113,7 +113,7 @@ struct Named {
 #[doc(hidden)]
 pub struct Bulletins {
     config: Config,
-    started_at: Time,
+    clock: WallClock,
     relay: Relay<Sent>,
     authors: BTreeMap<PublicKey, Author>,
     scribe: Option<Scribe>,
@@ -129,7 +129,7 @@ pub struct Bulletins {
 impl Bulletins {
     pub fn new(config: Config, now: Time) -> Self {
         Self {
-            started_at: now,
+            clock: WallClock::new(&config, now),
             relay: Relay::new(MAX_AUTHORS),
             authors: BTreeMap::new(),
             scribe: None,
@@ -141,13 +141,9 @@ impl Bulletins {
         }
     }
 
-    fn wall_ms(&self, now: Time) -> u64 {
-        self.config.started_unix_ms.saturating_add((now - self.started_at).as_millis() as u64)
-    }
-
     fn is_fresh(&self, now: Time, peer: PeerId) -> bool {
         let author = self.authors.get(&self.config.upstreams[peer.index()]);
-        author.is_some_and(|it| it.fresh(now, self.wall_ms(now)).is_some())
+        author.is_some_and(|it| it.fresh(now, self.clock.unix_ms(now)).is_some())
     }
 
     /// True if bulletins take the place of some named upstream's link.
@@ -207,7 +203,7 @@ impl Bulletins {
         if own.is_empty() && self.relay.is_idle() && self.scribe.is_none() {
             return self.authors.clear();
         }
-        let (node, now_ms) = (Node { now, config: &self.config, members }, self.wall_ms(now));
+        let (node, now_ms) = (Node { now, config: &self.config, members }, self.clock.unix_ms(now));
         let hears = |key: &PublicKey| {
             let is_prompt =
                 |it: &Author| Some(it.is_within(now_ms, it.log.complete()?.1, PATIENCE));
@@ -275,7 +271,7 @@ impl Bulletins {
     }
 
     fn on_message(&mut self, now: Time, members: &Membership, peer: PeerId, message: &Message) {
-        let (node, now_ms) = (Node { now, config: &self.config, members }, self.wall_ms(now));
+        let (node, now_ms) = (Node { now, config: &self.config, members }, self.clock.unix_ms(now));
         match message {
             Message::Want { authors } => {
                 // Keys are free, and each log takes memory.
@@ -333,7 +329,7 @@ impl Bulletins {
         if now < self.due_at {
             return;
         }
-        let (node, now_ms) = (Node { now, config: &self.config, members }, self.wall_ms(now));
+        let (node, now_ms) = (Node { now, config: &self.config, members }, self.clock.unix_ms(now));
         for ((named, key), at) in self.named.iter_mut().zip(&self.config.upstreams).zip(0..) {
             let fresh = self.authors.get(key).and_then(|it| it.fresh(now, now_ms));
             if let Some((stand_in, fresh)) = named.stand_in.as_mut().zip(fresh) {

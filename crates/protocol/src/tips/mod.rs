@@ -4,7 +4,8 @@
 //! it or its children want, and passes each on to those that have asked ([`sending`]). So tips reach a follower even
 //! if it has no link to their signer, and a network in which nobody asks sends nothing of this.
 //!
-//! A relay can withhold a tip, and cannot change one. [`trust`] says whose tips are enough, and [`fetch`] gets a set
+//! A relay can withhold a tip. It cannot change one, or pass an old one off as new ([`board`]).
+//! [`trust`] says whose tips are enough, and [`fetch`] gets a set
 //! from any source, since the tips name its hash. Nothing here changes a node that does not trust its upstreams.
 //!
 //! A tip names only the newest sets. A follower asks for older ones in [`backfill`], and its upstreams answer in [`past`].
@@ -117,7 +118,7 @@ impl Tips {
     pub fn new(config: Config, now: Time) -> Self {
         let is_trusting = config.trusts_upstreams && !config.upstreams.is_empty();
         Self {
-            board: Board::default(),
+            board: Board::new(&config, now),
             own: Own::new(&config, now),
             past: Past::new(),
             relay: Relay::new(MAX_SIGNERS),
@@ -195,9 +196,8 @@ impl Tips {
         if let Some(trust) = &mut self.trust {
             trust.decide(cx, &self.board, self.relay.sources());
         }
-        match self.relay.has_children() {
-            true => self.own.describe(cx),
-            false => self.own.forget_sets(),
+        if self.relay.has_children() {
+            self.own.describe(cx);
         }
         self.due_at = now;
     }
@@ -217,15 +217,22 @@ impl Tips {
                 self.own.describe(cx);
             }
             Message::Latest { tips } => {
+                let mut has_news = false;
                 for tip in &tips.0 {
-                    if self.relay.has_asked(now, peer, tip.signer) && self.board.is_news(now, tip) {
-                        match tip.is_signed(&cx.config.chain) {
-                            true => self.board.put(now, tip.clone()),
-                            false => self.relay.on_forgery(now, peer),
-                        }
+                    let is_direct = cx.node().link_to(&tip.signer) == Some(peer);
+                    if !self.relay.has_asked(now, peer, tip.signer)
+                        || !self.board.is_news(now, tip, is_direct)
+                    {
+                        continue;
+                    }
+                    if tip.is_signed(&cx.config.chain) {
+                        has_news |= trust::is_juror(cx, &tip.signer);
+                        self.board.put(now, tip.clone(), is_direct);
+                    } else {
+                        self.relay.on_forgery(now, peer);
                     }
                 }
-                if let Some(trust) = &mut self.trust {
+                if let Some(trust) = self.trust.as_mut().filter(|_| has_news) {
                     trust.decide(cx, &self.board, self.relay.sources());
                 }
             }

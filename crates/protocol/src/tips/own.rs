@@ -12,6 +12,7 @@ use swell_types::{Config, Membership, PeerId, Slot, Time};
 
 use super::board::Board;
 use super::{Cx, Output};
+use crate::relay::WallClock;
 
 /// A tip that has not changed is signed again this often, so that its readers know that the signer lives.
 pub const HEARTBEAT: Duration = Duration::from_secs(1);
@@ -29,8 +30,7 @@ enum Copy {
 }
 
 pub struct Own {
-    /// The wall clock at one time of this process.
-    clock: (u64, Time),
+    clock: WallClock,
     copies: BTreeMap<Slot, Copy>,
     /// The last tip of each kind, and when that of slots was signed.
     sets: Option<Tip>,
@@ -40,14 +40,15 @@ pub struct Own {
 impl Own {
     pub fn new(config: &Config, now: Time) -> Self {
         Self {
-            clock: (config.started_unix_ms, now),
+            clock: WallClock::new(config, now),
             copies: BTreeMap::new(),
             sets: None,
             slots: None,
         }
     }
 
-    /// Has the driver write out the newest sets, one at a time.
+    /// Has the driver write out the newest sets, one at a time. The copies stay when the last child goes, or a child could
+    /// have them written again and again.
     pub fn describe(&mut self, cx: &mut Cx) {
         let newest = || cx.members.epochs().iter().rev().take(MAX_SETS).map(|it| it.first_slot());
         let oldest = newest().next_back().unwrap_or(0);
@@ -67,10 +68,6 @@ impl Own {
         });
     }
 
-    pub fn forget_sets(&mut self) {
-        self.copies.clear();
-    }
-
     pub fn copy(&self, fingerprint: [u8; 32]) -> Option<Bytes> {
         self.written().find(|it| it.0.fingerprint == fingerprint).map(|it| it.1.clone())
     }
@@ -81,7 +78,7 @@ impl Own {
         if let Some((_, at)) = self.slots.as_ref().filter(|it| cx.now - it.1 < SIGNING_GAP) {
             return *at + SIGNING_GAP;
         }
-        let time_ms = self.clock.0.saturating_add((cx.now - self.clock.1).as_millis() as u64);
+        let time_ms = self.clock.unix_ms(cx.now);
         let sign = |saying| Tip::sign(&cx.config.chain, &cx.config.key, time_ms, saying);
         let saying = Saying::Sets { sets: List(self.written().map(|it| *it.0).collect()) };
         if !self.is_describing() && self.sets.as_ref().is_none_or(|it| it.saying != saying) {
@@ -98,8 +95,8 @@ impl Own {
             .is_none_or(|(it, at)| it.saying != saying || cx.now - *at >= HEARTBEAT)
         {
             let (tip, _) = self.slots.insert((sign(saying), cx.now));
-            board.put(cx.now, tip.clone());
-            board.put(cx.now, sets.clone());
+            board.put(cx.now, tip.clone(), true);
+            board.put(cx.now, sets.clone(), true);
         }
         Time::NEVER
     }

@@ -35,6 +35,10 @@ struct Net {
     sent: Vec<(u32, u32)>,
     /// What a sender does to its messages.
     edit: Edit,
+    /// How far the clocks are ahead in the nodes that start next.
+    clock_lead_ms: u64,
+    /// How many sets all nodes have written out.
+    described: usize,
 }
 
 fn public(number: u32) -> PublicKey {
@@ -58,9 +62,9 @@ impl Net {
     fn new(size: u32, running: u32) -> Self {
         let roster = Roster::new(validators(0..size)).unwrap();
         let first = Arc::new(Epoch::first(0, roster, [0; 32], Arc::new(Told)));
-        let (nodes, in_flight, sent) = Default::default();
-        let mut net =
-            Self { nodes, first, now: START, in_flight, sent, edit: Box::new(|_, it| Some(it)) };
+        let (nodes, in_flight, sent, clock_lead_ms, described) = Default::default();
+        let (now, edit) = (START, Box::new(|_, it| Some(it)));
+        let mut net = Self { nodes, first, now, in_flight, sent, edit, clock_lead_ms, described };
         for number in 0..running {
             net.start(number, &[], false);
             (0..number)
@@ -75,6 +79,7 @@ impl Net {
             upstreams,
             trusts_upstreams,
             slots_follow_clock: false,
+            started_unix_ms: (self.now - START).as_millis() as u64 + self.clock_lead_ms,
             ..config(PeerId(number))
         };
         let members = Membership::new(self.now, &config, self.first.clone(), 0);
@@ -161,7 +166,7 @@ impl Net {
                     };
                     node.tips.on_report(now, &node.members, &Report::Tick(links));
                 }
-                for (peer, message) in node.obey(now) {
+                for (peer, message) in node.obey(now, &mut self.described) {
                     assert!(message.encoded().len() < swell_types::wire::MAX_PACKET_BYTES / 2);
                     let Some(&(to, from)) = node.links.get(&peer) else { continue };
                     self.sent.push((number, to));
@@ -175,7 +180,7 @@ impl Net {
 
 impl Node {
     /// Acts as a driver, and gives the messages to send.
-    fn obey(&mut self, now: Time) -> Vec<(PeerId, Message)> {
+    fn obey(&mut self, now: Time, described: &mut usize) -> Vec<(PeerId, Message)> {
         let (Self { tips, members, .. }, mut messages) = (self, Vec::new());
         tips.run_timers(now, members);
         assert!(tips.deadline() > now);
@@ -183,6 +188,7 @@ impl Node {
             match order {
                 Order::Send(peer, message) => messages.push((peer, message)),
                 Order::Driver(Output::Describe(slot)) => {
+                    *described += 1;
                     tips.handle(
                         now,
                         members,
@@ -342,12 +348,86 @@ fn a_chain_overrides_tips_while_it_speaks() {
 
 #[test]
 fn a_signer_whose_clock_has_gone_back_is_heard_again() {
-    let (mut board, signer) = (Board::default(), config(PeerId(1)));
+    let signer = config(PeerId(1));
+    let mut board = Board::new(&signer, START);
     let saying = Saying::Slots { slot: None, turns: List::default(), sets: 0 };
     let [old, new] = [9, 5].map(|ms| Tip::sign(&signer.chain, &signer.key, ms, saying.clone()));
-    board.put(START, old.clone());
-    assert!(!board.is_news(START, &new) && board.is_news(START + board::SILENCE, &new));
-    assert!(!board.is_news(START + board::SILENCE, &old), "a replay");
+    board.put(START, old.clone(), true);
+    let later = START + board::SILENCE;
+    assert!(!board.is_news(START, &new, true) && board.is_news(later, &new, true));
+    assert!(!board.is_news(later, &old, true) && !board.is_news(later, &new, false), "a replay");
+}
+
+/// The follower's only source is a stranger, which records 20 s of tips and plays them back a minute later.
+#[test]
+fn replayed_tips_take_no_follower_back_and_start_none() {
+    for restarts in [false, true] {
+        let (mut net, relay) = (Net::new(4, 4), FOLLOWER + 1);
+        let join = |net: &mut Net| {
+            net.start(FOLLOWER, &[0, 1], true);
+            net.add_source(FOLLOWER, 2, relay);
+        };
+        net.follow(relay, &[3], false);
+        join(&mut net);
+        let mut tape = Vec::new();
+        for slot in 1..=80 {
+            net.advance(0..4, slot);
+            net.run(ms(5));
+            for _ in 0..199 {
+                net.run(ms(5));
+                let sent = net.in_flight.iter().filter(|it| it.0 == net.now + HOP);
+                tape.extend(sent.filter(|it| it.1 == FOLLOWER && slot <= 20).cloned());
+            }
+        }
+        assert_eq!(net.follower().slot(), 80);
+        net.edit = Box::new(move |sender, it| (sender != relay).then_some(it));
+        net.run(board::SILENCE + TICK);
+        if restarts {
+            join(&mut net);
+        }
+        let slot = net.follower().slot();
+        net.in_flight.clear();
+        for (_, to, from, message) in tape {
+            net.in_flight.push_front((net.now, to, from, message));
+            net.run(ms(500));
+            assert_eq!((net.follower().slot(), net.lacks_tips()), (slot, true));
+        }
+        net.edit = Box::new(|_, it| Some(it));
+        net.advance(0..4, 200);
+        net.run(ms(3000));
+        assert_eq!((net.follower().slot(), net.lacks_tips()), (200, false));
+    }
+}
+
+#[test]
+fn a_follower_with_a_wrong_clock_dates_relayed_tips_by_its_upstreams_clocks() {
+    let mut net = Net::new(4, 4);
+    net.clock_lead_ms = 86_400_000;
+    net.follow(FOLLOWER + 1, &[3], false);
+    net.follow(FOLLOWER, &[1, 2], true);
+    net.add_source(FOLLOWER, 2, FOLLOWER + 1);
+    net.run(ms(1000));
+    [1, 2].into_iter().for_each(|number| net.kill(number));
+    net.advance([0, 3], 5);
+    net.run(ms(15_000));
+    assert_eq!((net.follower().slot(), net.lacks_tips()), (5, false));
+}
+
+#[test]
+fn a_child_that_comes_and_goes_has_each_set_written_out_once() {
+    let mut net = Net::new(1, 1);
+    (1..10).for_each(|first_slot| net.give([0], first_slot, 1));
+    net.follow(FOLLOWER, &[0], true);
+    net.follow(FOLLOWER + 1, &[FOLLOWER], false);
+    net.run(ms(3000));
+    let (child, mut counts) = (FollowerId(FOLLOWER as u16 + 1).connection(), Vec::new());
+    for signers in [vec![public(FOLLOWER)], vec![]].into_iter().cycle().take(6) {
+        let want = Message::Want { signers: List(signers) };
+        net.in_flight.push_front((net.now, FOLLOWER, child, want));
+        net.run(2 * TICK);
+        counts.push(net.described);
+    }
+    assert_eq!(counts, [20; 6]);
 }
 
 /// One upstream of three changes bytes of all that it sends, and signs the result where it is its own.

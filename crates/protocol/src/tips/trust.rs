@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use swell_types::quorum::Weight;
-use swell_types::wire::tips::SetName;
+use swell_types::wire::tips::{SetName, Turn};
 use swell_types::{Epoch, Membership, PeerId, PublicKey, Slot, Time};
 
 use super::backfill::Backfill;
@@ -98,6 +98,11 @@ impl Jury<'_> {
     }
 }
 
+/// False for a stranger, whose tips a child may have asked for.
+pub fn is_juror(cx: &Cx, key: &PublicKey) -> bool {
+    cx.config.upstreams.contains(key) || cx.members.is_validator(key)
+}
+
 /// How far a signer's chain has come.
 fn reach(voice: &Voice) -> Slot {
     voice.turns.iter().map(|turn| turn.slot).chain(voice.slot).max().unwrap_or(0)
@@ -131,8 +136,10 @@ impl Trust {
         (!members.follows_clock() || members.current_epoch().is_told()) && !is_chain_there
     }
 
-    fn jury<'a>(&self, now: Time, named: &'a [PublicKey], board: &'a Board) -> Jury<'a> {
-        let mut jury = Jury { voices: board.voices(now), named, drawn: Vec::new() };
+    fn jury<'a>(&self, cx: &Cx<'a>, board: &'a Board) -> Jury<'a> {
+        let mut voices = board.voices(cx.now);
+        voices.retain(|voice| is_juror(cx, &voice.signer));
+        let mut jury = Jury { voices, named: &cx.config.upstreams, drawn: Vec::new() };
         if !jury.are_most_named(&jury.signers(|_| true)) {
             jury.drawn = self.drawn.keys().copied().collect();
         }
@@ -141,7 +148,7 @@ impl Trust {
 
     /// The keys whose tips to ask for now.
     pub fn signers(&mut self, cx: &Cx, board: &Board) -> BTreeSet<PublicKey> {
-        let (now, jury) = (cx.now, self.jury(cx.now, &cx.config.upstreams, board));
+        let (now, jury) = (cx.now, self.jury(cx, board));
         let named = || jury.voices.iter().filter(|it| jury.named.contains(&it.signer));
         if jury.are_most_named(&jury.signers(|voice| reach(voice) >= self.claimed.0)) {
             self.claimed = (named().map(reach).max().unwrap_or(0), now);
@@ -188,7 +195,7 @@ impl Trust {
 
     /// Tells the driver all that enough tips say, and that the node does not know.
     pub fn decide(&mut self, cx: &mut Cx, board: &Board, sources: &[PeerId]) {
-        let (members, jury) = (cx.members, self.jury(cx.now, &cx.config.upstreams, board));
+        let (members, jury) = (cx.members, self.jury(cx, board));
         self.has_quorum = jury.tells(members, |_| true);
         if !members.follows_clock() && !is_recent(self.slot_told_at, cx.now, members) {
             self.tell_slot(cx, &jury);
@@ -248,10 +255,7 @@ impl Trust {
     fn lacked_sets(&self, members: &Membership, jury: &Jury) -> Vec<Vec<SetName>> {
         let mut all = BTreeMap::<_, BTreeMap<PublicKey, SetName>>::new();
         for voice in &jury.voices {
-            // A child may have asked for a stranger's tips.
-            let is_known =
-                jury.named.contains(&voice.signer) || members.is_validator(&voice.signer);
-            for set in self.new_sets(members, voice).into_iter().filter(|_| is_known) {
+            for set in self.new_sets(members, voice) {
                 all.entry((set.first_slot, set.fingerprint))
                     .or_default()
                     .insert(voice.signer, *set);
@@ -276,20 +280,17 @@ fn name_proposers(cx: &mut Cx, jury: &Jury) {
         let Some(epoch) = members.epoch_of(slot).filter(|_| members.is_untold(slot)) else {
             continue;
         };
-        let positions = |voice: &Voice<'_>| {
-            let turn =
-                voice.turns.iter().find(|it| (it.slot, it.set) == (slot, epoch.first_slot()));
-            turn.map(|turn| turn.positions.clone()).unwrap_or_default()
-        };
+        let is_of_slot = |it: &&Turn| (it.slot, it.set) == (slot, epoch.first_slot());
         let known = members.proposers(slot);
-        let named = jury
-            .voices
-            .iter()
-            .flat_map(|it| Vec::from_iter(positions(it).iter().take(epoch.max_proposers())));
+        let named = jury.voices.iter().filter_map(|voice| voice.turns.iter().find(is_of_slot));
+        let named = named.flat_map(|turn| turn.positions.iter().take(epoch.max_proposers()));
         for position in BTreeSet::from_iter(named) {
             let key = epoch.roster().validators().get(position as usize).map(|it| it.key);
+            let names_it = |voice: &Voice| {
+                voice.turns.iter().find(is_of_slot).is_some_and(|it| it.positions.contains(position))
+            };
             if let Some(key) = key.filter(|key| !known.contains(key))
-                && jury.tells(members, |voice| positions(voice).contains(position))
+                && jury.tells(members, names_it)
             {
                 cx.tell(Output::Proposer(slot, key));
             }
