@@ -136,6 +136,9 @@ impl Driver {
         while let Some((key, address)) = self.transport.poll_proven() {
             self.locator.news.push_back(Input::Probed(key, address, true));
         }
+        while let Some((key, address)) = self.transport.poll_answered_knock() {
+            self.locator.news.push_back(Input::KnockAnswered(key, address));
+        }
         if now >= self.locator.policy_at {
             self.locator.policy_at = now + REFRESH;
             let (members, own) = (self.swarm().live().members(), self.locator.own_addresses());
@@ -183,6 +186,7 @@ impl Driver {
                     finish(self, false);
                 }
             }
+            Output::Knock(key, address) => self.transport.knock(self.now, key, address),
             Output::LookUp(asked, subject) => self.look_up(asked, subject),
             Output::Publish(records) => {
                 self.transport.records.replace(&records);

@@ -26,6 +26,7 @@
 //! | `inputs` | when packets are decoded, and what they keep in memory |
 //! | `gauge` | when the socket's receive buffer is too full |
 //! | `probe` | how to ask who is at an address |
+//! | `knock` | how to ask cheaply whether a key has come back to an address |
 //! | `lookup` | how a stranger asks for an address record |
 //! | `wire` | the count of bytes and drops |
 
@@ -40,6 +41,7 @@ mod gauge;
 mod handshake;
 mod helpers;
 mod inputs;
+mod knock;
 mod lookup;
 mod multipath;
 mod pass;
@@ -80,6 +82,7 @@ use gauge::BufferGauge;
 use handshake::Dial;
 use helpers::Helpers;
 use inputs::Inputs;
+use knock::Knocks;
 use multipath::Multipath;
 pub use multipath::{PathEvents, PathStatus};
 use pass::Passes;
@@ -137,6 +140,7 @@ pub struct Transport {
     by_peer: BTreeMap<PeerId, ConnectionHandle>,
     twins: Twins,
     multipath: Multipath,
+    knocks: Knocks,
     /// The allowances that are partly spent, of validators that have no connection now.
     allowances: BTreeMap<PeerId, Allowance>,
     /// One for each peer at most.
@@ -190,6 +194,7 @@ impl Transport {
             by_peer: BTreeMap::new(),
             twins: Twins::default(),
             multipath: Multipath::default(),
+            knocks: Knocks::new(key),
             allowances: BTreeMap::new(),
             dials: VecDeque::new(),
             next_dials: Time::ZERO,

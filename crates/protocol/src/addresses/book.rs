@@ -120,6 +120,11 @@ impl Book {
         self.swept.iter_mut().for_each(|(_, left)| *left = self.entries.len());
     }
 
+    /// A record that is kept elsewhere has changed, and is published with these.
+    pub fn touch(&mut self) {
+        self.is_unsaved = true;
+    }
+
     /// True if the records have changed, and it is time to save them.
     pub fn take_change(&mut self, now: Time) -> bool {
         let is_due = self.is_unsaved && now >= self.save_after;

@@ -2,7 +2,7 @@
 //!
 //! A node that advertises shows its record on each of its links. An address in a record is *proven* at a node once
 //! that node has itself completed a handshake there with the record's key. A node dials only proven addresses, and
-//! passes on only records that have one. Any other address gets nothing but a rationed probe. So a record that names a
+//! passes on only records that have one. Any other address gets nothing but rationed probes and knocks. So a record that names a
 //! victim travels no further than its signer's own links, and draws little from those.
 //!
 //! Records are not flooded. A node asks for one only when it has *lost* the key: a dial has failed, or the link is
@@ -17,9 +17,11 @@
 //! | `book` | which record of each key counts, and which of its addresses are proven |
 //! | `probes` | when an unproven address is tried |
 //! | `neighbour` | what one link's peer is told |
+//! | `descendants` | which followers' records climb to the validators |
 //! | `search` | whom to ask for a lost key |
 
 mod book;
+mod descendants;
 mod neighbour;
 mod own;
 mod probes;
@@ -39,6 +41,7 @@ use swell_types::{
 };
 
 use book::Book;
+use descendants::MAX_DESCENDANTS;
 use neighbour::Neighbour;
 use own::Own;
 use probes::Probes;
@@ -60,6 +63,8 @@ pub enum Input {
     Unreached(PeerId, PublicKey),
     /// The answer to [`Output::Probe`]: whether the key has completed a handshake at the address.
     Probed(PublicKey, SocketAddr, bool),
+    /// The address has answered an [`Output::Knock`] for this key.
+    KnockAnswered(PublicKey, SocketAddr),
     /// An answer to [`Output::LookUp`]. It is unchecked.
     Found(Box<AddressRecord>),
 }
@@ -69,6 +74,8 @@ pub enum Input {
 pub enum Output {
     /// Find out whether this key answers at this address, without making a link. Always answer with [`Input::Probed`].
     Probe(PublicKey, SocketAddr),
+    /// Ask with one short datagram whether this key is at this address.
+    Knock(PublicKey, SocketAddr),
     /// This key has answered at a new address. If the peer still has that key and no connection, dial it afresh.
     Dial(PeerId, PublicKey),
     /// Ask the first of these validators, with which this follower has no link, for the record of the second key.
@@ -191,7 +198,7 @@ impl Directory {
             policy: DialPolicy::default(),
             own: Own::default(),
             book: Book::default(),
-            probes: Probes::default(),
+            probes: Probes::new(),
             searches: Searches::new(&config.seed),
             neighbours: BTreeMap::new(),
             saved: Vec::new(),
@@ -237,6 +244,10 @@ impl Directory {
                 } else {
                     self.events.probe_failed += 1;
                 }
+                self.probe(now);
+            }
+            Input::KnockAnswered(key, address) => {
+                self.probes.on_knock_answered(key, address);
                 self.probe(now);
             }
             Input::Found(record)
@@ -285,6 +296,13 @@ impl Directory {
             Addresses::Record { record } => {
                 if neighbour.on_record(record) || record.key() == members.key() {
                     self.take(now, Some(peer), record.clone());
+                } else if FollowerId::of(peer).is_some()
+                    && !members.is_validator(&record.key())
+                    && neighbour.descendants.is_news(record)
+                {
+                    let Some(record) = self.check(Some(peer), record.clone()) else { return };
+                    self.neighbours.entry(peer).and_modify(|it| it.descendants.put((*record).clone()));
+                    self.book.touch();
                 } else {
                     self.events.ignored += 1;
                 }
@@ -301,11 +319,7 @@ impl Directory {
             self.events.ignored += u64::from(!is_known);
             return;
         }
-        let Some(record) = Checked::record(record, &self.config.chain) else {
-            self.events.forged += 1;
-            let ban = from.map(|peer| Action::Live(Command::Ban(peer, Offence::Malformed)));
-            return self.actions.extend(ban);
-        };
+        let Some(record) = self.check(from, record) else { return };
         if is_own {
             self.own.on_copy((*record).clone());
         } else if self.book.offer(now, record) {
@@ -313,9 +327,20 @@ impl Directory {
         }
     }
 
+    fn check(&mut self, from: Option<PeerId>, record: AddressRecord) -> Option<Checked<AddressRecord>> {
+        let checked = Checked::record(record, &self.config.chain);
+        if checked.is_none() {
+            self.events.forged += 1;
+            self.actions.extend(from.map(|peer| Action::Live(Command::Ban(peer, Offence::Malformed))));
+        }
+        checked
+    }
+
     fn on_accepted(&mut self, now: Time, key: PublicKey) {
         self.events.accepted += 1;
-        for neighbour in self.neighbours.values_mut().filter(|it| it.key == key) {
+        let mut is_of_child = false;
+        for (&peer, neighbour) in self.neighbours.iter_mut().filter(|it| it.1.key == key) {
+            is_of_child |= FollowerId::of(peer).is_some();
             let is_listed = self.book.prove(&key, neighbour.address);
             neighbour.is_outdated |= !is_listed && !neighbour.has_shown(&self.book);
         }
@@ -323,7 +348,9 @@ impl Directory {
         if self.book.get(&key).is_some_and(|known| known.unproven().next().is_none()) {
             self.dial_if_lost(key);
         }
-        self.probe(now);
+        if !is_of_child {
+            self.probe(now);
+        }
     }
 
     fn dial_if_lost(&mut self, key: PublicKey) {
@@ -403,14 +430,44 @@ impl Directory {
         let linked = linked.filter_map(|(_, it)| self.book.get(&it.key));
         let is_stranded = self.searches.lost().next().is_some() && self.is_cut_off();
         let others = self.book.records().take_while(|_| is_stranded);
-        for known in lost.chain(linked).chain(others.filter(|it| !it.may_pass_on())) {
-            let key = known.record.key();
-            for address in known.unproven().filter(|&it| self.policy.allows(it)) {
-                if self.probes.try_start(now, key, address) {
-                    self.actions.push_back(Action::Driver(Output::Probe(key, address)));
-                }
+        let known = lost.chain(linked).chain(others.filter(|it| !it.may_pass_on()));
+        let targets = known.flat_map(|it| it.unproven().map(|address| (it.record.key(), address)));
+        let outputs = self.probes.start(now, targets.filter(|it| self.policy.allows(it.1)));
+        self.actions.extend(outputs.into_iter().map(Action::Driver));
+    }
+
+    fn children(&self) -> impl Iterator<Item = &Neighbour> {
+        self.neighbours.iter().filter(|it| FollowerId::of(*it.0).is_some()).map(|it| it.1)
+    }
+
+    /// Sends each upstream one record of the followers below this one, whose own children come first.
+    fn pass_up(&mut self, members: &Membership) {
+        let own = self.children().filter_map(|it| self.book.get(&it.key));
+        let own = own.filter(|it| it.may_pass_on()).map(|it| &it.record);
+        let all = own.chain(self.children().flat_map(|it| it.descendants.records()));
+        let all = all.filter(|it| !members.is_validator(&it.key())).take(MAX_DESCENDANTS);
+        let all = Vec::from_iter(all.cloned());
+        let upstreams = self.neighbours.iter_mut().filter(|it| FollowerId::of(*it.0).is_none());
+        let news = upstreams.filter(|it| it.1.is_live).filter_map(|(&peer, upstream)| {
+            let is_news = |it: &&AddressRecord| it.key() != upstream.key && upstream.descendants.is_news(it);
+            let record = all.iter().find(is_news)?;
+            upstream.descendants.put(record.clone());
+            Some((peer, Addresses::Record { record: record.clone() }))
+        });
+        for (peer, message) in Vec::from_iter(news) {
+            self.send(peer, message);
+        }
+    }
+
+    /// The newest record of each key, for lookups. A relay vouches for the addresses of those that it has passed up.
+    fn published(&self) -> Vec<KnownRecord> {
+        let mut all = BTreeMap::from_iter(self.book.records().map(|it| (it.record.key(), it.clone())));
+        for record in self.children().flat_map(|it| it.descendants.records()) {
+            if all.get(&record.key()).is_none_or(|it| it.record.sequence() < record.sequence()) {
+                all.insert(record.key(), KnownRecord { record: record.clone(), proven: u8::MAX });
             }
         }
+        all.into_values().collect()
     }
 
     fn tell(&mut self, now: Time, peer: PeerId) {
@@ -438,6 +495,7 @@ impl Directory {
 
     /// A follower has links only to its upstreams. If those cannot say where one of them is, it asks the validators.
     fn tend_follower(&mut self, now: Time, members: &Membership) {
+        self.pass_up(members);
         for (peer, message) in self.searches.watch(members, &self.book, &mut self.neighbours) {
             self.send(peer, message);
         }
@@ -453,8 +511,7 @@ impl Directory {
         if !(self.book.take_change(now) | self.own.take_change()) {
             return;
         }
-        self.actions
-            .push_back(Action::Driver(Output::Publish(self.book.records().cloned().collect())));
+        self.actions.push_back(Action::Driver(Output::Publish(self.published())));
         let needed = self.book.records().filter(|it| self.is_welcome(members, &it.record.key()));
         let own = self.own.newest().cloned().map(KnownRecord::new);
         let records = Vec::from_iter(needed.cloned().chain(own));

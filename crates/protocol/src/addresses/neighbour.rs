@@ -8,6 +8,7 @@ use swell_types::wire::addresses::{AddressRecord, Addresses};
 use swell_types::{FollowerId, PeerId, PublicKey, Time};
 
 use super::book::Book;
+use super::descendants::Descendants;
 
 /// A link has so many open requests at most, each way. Further ones are ignored.
 pub(super) const MAX_WANTS: usize = 128;
@@ -27,6 +28,8 @@ pub(super) struct Neighbour {
     pub holds_records: bool,
     /// The keys that it has been asked for, and has yet to answer.
     pub asked: BTreeSet<PublicKey>,
+    /// The followers' records that this child has passed up, or that this upstream has been passed.
+    pub descendants: Descendants,
     /// The keys that it asks for, and the least number that it wants of each.
     wants: BTreeMap<PublicKey, u64>,
     /// The last record of its own key that has crossed the link either way, and likewise of this node's.
@@ -46,6 +49,7 @@ impl Neighbour {
             is_outdated: false,
             holds_records: false,
             asked: BTreeSet::new(),
+            descendants: Descendants::default(),
             wants: BTreeMap::new(),
             theirs: None,
             ours: None,

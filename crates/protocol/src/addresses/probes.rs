@@ -6,6 +6,9 @@
 //!
 //! Each handshake at an advertised address also pays for one failed probe of its network. Otherwise a few losses would
 //! hide every validator of a data centre. An attacker must be inside its victim's network to use that, and gains little.
+//!
+//! A ration so small would find a key minutes after it has come back. So an address that waits for a probe gets *knocks*:
+//! single short datagrams, which only the key's own node answers. An answer allows one probe at once, outside the ration.
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -13,74 +16,139 @@ use std::time::Duration;
 
 use swell_types::{PublicKey, Time};
 
+use super::Output;
 use super::book::Book;
 
 /// A network may owe for so many probes, and is let off one in each such time.
 pub(super) const RATION: (u32, Duration) = (6, Duration::from_secs(60));
+/// The same for knocks.
+pub(super) const KNOCKS: (u32, Duration) = (8, Duration::from_millis(500));
 /// A key's address is tried again after the first of these. The pause grows fourfold each time, up to the second.
-const RETRY: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(240));
+const RETRY: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(240));
+/// A key's address gets a knock this often. Two can be lost within the 10 s in which a node is to be found.
+const KNOCK_GAP: Duration = Duration::from_secs(3);
 /// The most probes under way. Each takes the driver a thread and a socket, for 2 s at most.
 const MAX_UNDER_WAY: usize = 16;
+/// The most knocks at a time.
+const MAX_KNOCKS: usize = 16;
 
-#[derive(Clone, Copy)]
-enum Attempt {
-    UnderWay { pause: Duration },
-    Failed { pause: Duration, retry_at: Time },
+type Target = (PublicKey, SocketAddr);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// The next probe may go at this time, if the ration allows it.
+    Waiting(Time),
+    /// The address has answered a knock.
+    Invited,
+    UnderWay,
 }
 
-#[derive(Default)]
-pub(super) struct Probes {
-    attempts: BTreeMap<(PublicKey, SocketAddr), Attempt>,
-    under_way: usize,
-    /// When each network will owe nothing.
+struct Attempt {
+    stage: Stage,
+    /// The wait after the next probe, if that fails.
+    pause: Duration,
+    knock_at: Time,
+}
+
+/// What each network owes, as the time at which it will owe nothing.
+struct Ration {
+    limit: (u32, Duration),
     cleared_at: BTreeMap<IpAddr, Time>,
 }
 
-impl Probes {
-    /// Returns true if a probe may go now, and then expects its outcome.
-    pub fn try_start(&mut self, now: Time, key: PublicKey, address: SocketAddr) -> bool {
-        let pause = match self.attempts.get(&(key, address)) {
-            None => RETRY.0,
-            Some(&Attempt::Failed { pause, retry_at }) if now >= retry_at => RETRY.1.min(4 * pause),
-            Some(_) => return false,
-        };
-        let network = network_of(address);
-        let cleared_at = self.cleared_at.get(&network).map_or(now, |&at| at.max(now)) + RATION.1;
-        if self.under_way == MAX_UNDER_WAY || cleared_at - now > RATION.0 * RATION.1 {
-            return false;
-        }
-        self.cleared_at.insert(network, cleared_at);
-        self.attempts.insert((key, address), Attempt::UnderWay { pause });
-        self.under_way += 1;
-        true
-    }
-
-    pub fn on_outcome(&mut self, now: Time, key: PublicKey, address: SocketAddr, is_there: bool) {
-        let Some(&Attempt::UnderWay { pause }) = self.attempts.get(&(key, address)) else { return };
-        self.under_way -= 1;
-        self.attempts.insert((key, address), Attempt::Failed { pause, retry_at: now + pause });
-        if is_there {
-            self.refund(address);
-        }
+impl Ration {
+    fn try_spend(&mut self, now: Time, address: SocketAddr) -> bool {
+        let (network, (count, period)) = (network_of(address), self.limit);
+        let cleared_at = self.cleared_at.get(&network).map_or(now, |&at| at.max(now)) + period;
+        let is_allowed = cleared_at - now <= count * period;
+        self.cleared_at.extend(is_allowed.then_some((network, cleared_at)));
+        is_allowed
     }
 
     fn refund(&mut self, address: SocketAddr) {
-        self.cleared_at.entry(network_of(address)).and_modify(|at| *at = at.before(RATION.1));
+        self.cleared_at.entry(network_of(address)).and_modify(|at| *at = at.before(self.limit.1));
+    }
+}
+
+pub(super) struct Probes {
+    attempts: BTreeMap<Target, Attempt>,
+    under_way: usize,
+    probes: Ration,
+    knocks: Ration,
+}
+
+impl Probes {
+    pub fn new() -> Self {
+        let [probes, knocks] =
+            [RATION, KNOCKS].map(|limit| Ration { limit, cleared_at: BTreeMap::new() });
+        Self { attempts: BTreeMap::new(), under_way: 0, probes, knocks }
+    }
+
+    /// The probes and knocks that may go now to these unproven addresses. It expects each probe's outcome.
+    pub fn start(&mut self, now: Time, targets: impl Iterator<Item = Target>) -> Vec<Output> {
+        let (mut outputs, mut waiting) = (Vec::new(), Vec::new());
+        for target @ (key, address) in targets {
+            let new = Attempt { stage: Stage::Waiting(now), pause: RETRY.0, knock_at: now + KNOCK_GAP };
+            let attempt = self.attempts.entry(target).or_insert(new);
+            let may_probe = self.under_way < MAX_UNDER_WAY
+                && match attempt.stage {
+                    Stage::Waiting(at) => now >= at && self.probes.try_spend(now, address),
+                    stage => stage == Stage::Invited,
+                };
+            if may_probe {
+                attempt.stage = Stage::UnderWay;
+                self.under_way += 1;
+                outputs.push(Output::Probe(key, address));
+            } else if matches!(attempt.stage, Stage::Waiting(_)) && now >= attempt.knock_at {
+                waiting.push((attempt.knock_at, target));
+            }
+        }
+        // The address that has waited longest goes first, so that a few dead ones cannot take a network's whole ration.
+        waiting.sort_unstable();
+        waiting.dedup();
+        let due = waiting.into_iter().filter(|(_, it)| self.knocks.try_spend(now, it.1));
+        for (_, target) in due.take(MAX_KNOCKS) {
+            self.attempts.entry(target).and_modify(|it| it.knock_at = now + KNOCK_GAP);
+            outputs.push(Output::Knock(target.0, target.1));
+        }
+        outputs
+    }
+
+    pub fn on_knock_answered(&mut self, key: PublicKey, address: SocketAddr) {
+        if let Some(Attempt { stage: stage @ Stage::Waiting(_), .. }) =
+            self.attempts.get_mut(&(key, address))
+        {
+            *stage = Stage::Invited;
+            self.knocks.refund(address);
+        }
+    }
+
+    pub fn on_outcome(&mut self, now: Time, key: PublicKey, address: SocketAddr, is_there: bool) {
+        let attempt = self.attempts.get_mut(&(key, address));
+        let Some(attempt) = attempt.filter(|it| it.stage == Stage::UnderWay) else { return };
+        self.under_way -= 1;
+        attempt.stage = Stage::Waiting(now + attempt.pause);
+        attempt.pause = RETRY.1.min(4 * attempt.pause);
+        if is_there {
+            self.probes.refund(address);
+        }
     }
 
     /// Notes a handshake at an address in the key's record, be it a probe's or a link's.
     pub fn on_handshake(&mut self, key: PublicKey, address: SocketAddr) {
-        self.refund(address);
-        if let Some(Attempt::Failed { .. }) = self.attempts.get(&(key, address)) {
+        self.probes.refund(address);
+        if self.attempts.get(&(key, address)).is_some_and(|it| it.stage != Stage::UnderWay) {
             self.attempts.remove(&(key, address));
         }
     }
 
     /// Forgets the addresses that no record names any more, and the networks that owe nothing.
     pub fn sweep(&mut self, now: Time, book: &Book) {
-        self.cleared_at.retain(|_, at| *at > now);
+        for ration in [&mut self.probes, &mut self.knocks] {
+            ration.cleared_at.retain(|_, at| *at > now);
+        }
         self.attempts.retain(|(key, address), attempt| {
-            matches!(attempt, Attempt::UnderWay { .. })
+            attempt.stage == Stage::UnderWay
                 || book.get(key).is_some_and(|it| it.record.addresses().contains(address))
         });
     }

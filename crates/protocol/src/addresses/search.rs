@@ -193,7 +193,7 @@ impl Searches {
         self.cursor = turns.end;
         let at = |turn: usize| others[turn % others.len()];
         let lookups = turns.clone().map(|turn| Output::LookUp(at(turn), subject));
-        // Only a relay's own upstreams have its record, and they may have moved with it. So each validator is also asked
+        // Only the nodes above a relay have its record, and they may have moved with it. So each validator is also asked
         // where another is, and a different one in each pass through the roster.
         let is_stranded = is_cut_off && !members.is_validator(&subject) && others.len() > 1;
         let of_others = turns.filter(|_| is_stranded).map(|turn| {

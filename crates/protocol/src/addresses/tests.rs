@@ -4,7 +4,7 @@ use swell_types::fixture::*;
 use swell_types::seam::Link;
 use swell_types::wire::List;
 
-use super::probes::RATION;
+use super::probes::{KNOCKS, RATION};
 use super::*;
 
 const TICK: Duration = ms(250);
@@ -412,4 +412,59 @@ fn a_follower_that_is_cut_off_asks_validators_where_they_are_now() {
     rig.input(Input::Found(record(PeerId(2), 1, &[at(3, 3)]).into()));
     rig.input(Input::Found(record(MOVER, 1, &[at(2, 2)]).into()));
     assert_eq!(rig.take_probes(), [(public(MOVER), at(2, 2))]);
+}
+
+/// All of a data centre's further addresses are down for ten minutes, and those of two hosts stay down.
+#[test]
+fn an_address_that_was_down_is_proven_within_seconds_and_a_dead_network_gets_few_knocks() {
+    for count in [3, 12] {
+        let (mut rig, mut knocks, down_s) = (Rig::new(), 0, 600);
+        for peer in (1..=count).map(PeerId) {
+            rig.link(peer, at(0, peer.0 as u8));
+            rig.hear_record(peer, &record(peer, 1, &[at(7, peer.0 as u8)]));
+        }
+        for tick in 0..4 * (down_s + 8) {
+            rig.pass(TICK);
+            for output in std::mem::take(&mut rig.outputs) {
+                let is_up = |address| tick >= 4 * down_s && address > at(7, 2);
+                match output {
+                    Output::Probe(key, at) => rig.input(Input::Probed(key, at, is_up(at))),
+                    Output::Knock(key, at) if is_up(at) => rig.input(Input::KnockAnswered(key, at)),
+                    Output::Knock(..) => knocks += 1,
+                    _ => {}
+                }
+            }
+        }
+        assert_eq!(rig.directory.status().unproven, 2);
+        assert!(knocks <= KNOCKS.0 + 2 * (down_s + 8), "{knocks}");
+    }
+}
+
+#[test]
+fn followers_records_climb_to_a_validator_which_gives_them_out_and_probes_none() {
+    let (seat, upstream) = (FollowerId(0).connection(), PeerId(0));
+    let [relay, child, grandchild] = [500, 501, 502].map(PeerId);
+    let mut rig = Rig::with(Config { upstreams: vec![public(ME)], ..config(relay) });
+    rig.links.extend([(seat, true), (upstream, true)]);
+    rig.input(Input::Linked(upstream, public(ME), at(0, 1)));
+    rig.input(Input::Linked(seat, public(child), at(1, 1)));
+    let records = [record(child, 1, &[at(1, 1)]), record(grandchild, 1, &[at(2, 2)])];
+    records.iter().for_each(|it| rig.hear_record(seat, it));
+    rig.pass(ms(5000));
+    assert_eq!(rig.records_sent_to(upstream), Vec::from_iter(&records));
+
+    let (mut rig, liar) = (Rig::new(), FollowerId(1).connection());
+    rig.links.extend([(seat, true), (liar, true)]);
+    rig.input(Input::Linked(seat, public(relay), at(3, 3)));
+    rig.input(Input::Linked(liar, public(PeerId(600)), at(4, 4)));
+    records.iter().for_each(|it| rig.hear_record(seat, it));
+    (1000..1200).for_each(|key| rig.hear_record(liar, &record(PeerId(key), 1, &[at(5, 5)])));
+    let mut forged = records[0].clone();
+    forged.advertisement.sequence = 2;
+    [forged, record(MOVER, 1, &[at(5, 5)])].iter().for_each(|it| rig.hear_record(liar, it));
+    rig.pass(ms(5000));
+    let [Output::Publish(published)] = &rig.outputs[..] else { panic!("{:?}", rig.outputs) };
+    let given = Vec::from_iter(published.iter().filter(|it| it.may_pass_on()).map(|it| &it.record));
+    assert!(records.iter().all(|it| given.contains(&it)));
+    assert_eq!((given.len(), &rig.bans[..]), (2 + MAX_DESCENDANTS, &[liar][..]));
 }

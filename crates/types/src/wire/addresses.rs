@@ -23,7 +23,7 @@ pub const MAX_WANTED: usize = 16;
 wire_enum! {
     /// A message about address records.
     pub enum Addresses {
-        /// The sender's own record, the receiver's own, or one that the receiver has asked for.
+        /// The sender's own record, the receiver's own, one that the receiver has asked for, or that of a follower below the sender.
         0 => Record { record: AddressRecord },
         /// The sender holds records of other keys, and may be asked for them.
         1 => Holding,

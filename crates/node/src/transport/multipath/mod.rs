@@ -29,8 +29,7 @@ use quinn_proto::{Connection, ConnectionHandle};
 use serde::{Deserialize, Serialize};
 use swell_protocol::{PeerId, PublicKey, Time};
 
-pub use self::check::link_of;
-use self::check::{Check, LinkName};
+pub use self::check::{Check, LinkName, Token, link_of};
 use self::paths::{Move, Paths, Ranks, Verdict};
 use super::session::Stage;
 use super::{Transport, quic};
@@ -283,7 +282,8 @@ impl Transport {
             Some((handle, Check::open(datagram, &link.keys[1])?))
         });
         let Some((handle, check)) = opened else {
-            self.wire.counters().dropped.stray += 1;
+            let is_stray = !self.on_knock(now, route, name, datagram);
+            self.wire.counters().dropped.stray += u64::from(is_stray);
             return;
         };
         let may_join = check.is_answer && self.may_join(handle, route.remote, check.number);
