@@ -5,11 +5,13 @@
 //! its own statements. So a stranger's wishes cost the validators one hop, on links that they have anyway.
 //!
 //! Nothing is queued for a child. It gets what it lacks of each key whenever its link has room.
+//! While the upload is scarce, children get it by the [`Precedence`] that suits the statements.
 //!
 //! **Invariant.** All that a relay sends to a validator is paid from the followers' share of upkeep or from what is unused,
 //! and takes a small part of that link's window and of its allowance. So followers' wishes hold up no validator's message.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem::take;
 use std::time::Duration;
 
 use swell_types::bucket::Bucket;
@@ -35,7 +37,7 @@ const LEAST_RATE: f64 = 100.0;
 const PACKET_BYTES: usize = 80;
 /// The statements of keys that are not linked come through so many sources.
 const RELAYS: usize = 2;
-/// While a key is silent, one of those is replaced this often.
+/// While a key is silent, one of those is replaced this often. One that is still bringing a log stays.
 pub const PATIENCE: Duration = Duration::from_secs(2);
 /// A source that has sent a forgery is not listened to for this long.
 const DISTRUST: Duration = Duration::from_secs(10);
@@ -82,11 +84,22 @@ impl WallClock {
     }
 }
 
+/// Which child goes first when not all can be served.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Precedence {
+    /// Each statement replaces the last, so a child that gets only some of them is still served.
+    ByTurns,
+    /// A log is of use only whole, and children that shared too little would all fall behind. The one whose request is
+    /// oldest goes first. It can take no more than the log, since a new request puts it last.
+    BySeniority,
+}
+
 pub struct Child<Sent> {
     /// Each key that it wants, and what it has been sent of that.
     pub wanted: BTreeMap<PublicKey, Sent>,
     allowance: Bucket,
     is_clogged: bool,
+    asked_at: Time,
     /// Its keys take turns from this one on.
     pub next: PublicKey,
 }
@@ -110,6 +123,8 @@ struct Asked {
     /// True if the request must go again, though its keys are the same.
     is_due: bool,
     distrusted_until: Time,
+    /// How many new parts of others' logs it has brought since the relays last moved.
+    progress: usize,
 }
 
 /// What a relay wants after a tick.
@@ -121,12 +136,15 @@ pub struct Wishes {
 
 pub struct Relay<Sent> {
     most_keys: usize,
+    precedence: Precedence,
     children: BTreeMap<PeerId, Child<Sent>>,
     asked: BTreeMap<PeerId, Asked>,
     /// At a follower, the sources that answer.
     sources: Vec<PeerId>,
     /// The position of the first relay among them, and when that last moved.
     turn: (usize, Time),
+    /// The relay that stayed at that move, since it had brought the most.
+    kept: Option<PeerId>,
     /// The bytes that may go to validators.
     spare: Bucket,
     /// The child that was served last. The others come first next time.
@@ -134,10 +152,10 @@ pub struct Relay<Sent> {
 }
 
 impl<Sent> Relay<Sent> {
-    pub fn new(most_keys: usize) -> Self {
-        let (children, asked, sources, turn) = Default::default();
+    pub fn new(most_keys: usize, precedence: Precedence) -> Self {
+        let (children, asked, sources, turn, kept) = Default::default();
         let (spare, served) = (Bucket::new(LEAST_RATE, RETRY), PeerId(0));
-        Self { most_keys, children, asked, sources, turn, spare, served }
+        Self { most_keys, precedence, children, asked, sources, turn, kept, spare, served }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -159,6 +177,9 @@ impl<Sent> Relay<Sent> {
         let (mut retry_at, last) = (Time::NEVER, self.served);
         let mut open = VecDeque::from_iter(self.children.iter_mut().filter(|it| !it.1.is_clogged));
         open.rotate_left(open.partition_point(|it| *it.0 <= last));
+        if self.precedence == Precedence::BySeniority {
+            open.make_contiguous().sort_by_key(|it| it.1.asked_at);
+        }
         while let Some((peer, child)) = open.pop_front() {
             let Some((message, cost)) = next(child) else { continue };
             let is_validator = FollowerId::of(*peer).is_none();
@@ -173,7 +194,10 @@ impl<Sent> Relay<Sent> {
                 self.served = *peer;
             }
             send(*peer, child, message);
-            open.push_back((peer, child));
+            match self.precedence {
+                Precedence::BySeniority if is_validator => open.push_front((peer, child)),
+                _ => open.push_back((peer, child)),
+            }
         }
         retry_at
     }
@@ -194,6 +218,11 @@ impl<Sent> Relay<Sent> {
     /// Repeats the request to a source at the next tick.
     pub fn ask_again(&mut self, peer: PeerId) {
         self.asked.entry(peer).and_modify(|it| it.is_due = true);
+    }
+
+    /// A relay has brought a new part of a log. Another would have to begin that log again.
+    pub fn on_progress(&mut self, peer: PeerId) {
+        self.asked.entry(peer).and_modify(|it| it.progress += 1);
     }
 
     pub fn on_forgery(&mut self, now: Time, peer: PeerId) {
@@ -223,9 +252,10 @@ impl<Sent> Relay<Sent> {
             wanted: BTreeMap::new(),
             allowance: Bucket::new(price_per_s, BURST),
             is_clogged: false,
+            asked_at: node.now,
             next: PublicKey([0; 32]),
         });
-        child.wanted = wanted;
+        (child.wanted, child.asked_at) = (wanted, node.now);
     }
 
     /// Brings the requests to sources up to date, for this node's `own` keys and its children's.
@@ -262,10 +292,15 @@ impl<Sent> Relay<Sent> {
 
         if node.now - self.turn.1 >= PATIENCE {
             let has_silent = keys.iter().any(|key| direct(key).is_none() && !hears(key));
+            let progress = self.asked.iter_mut().map(|(&peer, it)| (take(&mut it.progress), peer));
+            let best = progress.max().filter(|it| it.0 > 0).map(|it| it.1);
             self.turn = (self.turn.0.wrapping_add(has_silent.into()), node.now);
+            self.kept = if has_silent { best } else { self.kept };
         }
-        let relays = self.sources.iter().cycle().skip(self.turn.0 % self.sources.len().max(1));
-        let relays = Vec::from_iter(relays.take(RELAYS.min(self.sources.len())).copied());
+        let kept = self.kept.filter(|it| self.sources.contains(it));
+        let others = Vec::from_iter(self.sources.iter().copied().filter(|&it| Some(it) != kept));
+        let (last, first) = others.split_at(self.turn.0 % others.len().max(1));
+        let relays = Vec::from_iter(kept.iter().chain(first).chain(last).take(RELAYS).copied());
         let mut wishes = BTreeMap::from_iter(self.asked.keys().map(|&peer| (peer, Vec::new())));
         for key in &keys {
             for peer in direct(key).map_or_else(|| relays.clone(), |peer| vec![peer]) {

@@ -24,7 +24,7 @@ use self::log::{Fit, Log, Sent};
 use self::scribe::{HEARTBEAT, Scribe};
 use self::stand_in::{Fresh, StandIn};
 use crate::custody::Custody;
-use crate::relay::{Child, Cost, Node, PATIENCE, Relay, WallClock};
+use crate::relay::{Child, Cost, Node, PATIENCE, Precedence, Relay, WallClock};
 
 /// The most by which an author's clock may be ahead of a reader's.
 const SKEW: Duration = Duration::from_secs(1);
@@ -130,7 +130,7 @@ impl Bulletins {
     pub fn new(config: Config, now: Time) -> Self {
         Self {
             clock: WallClock::new(&config, now),
-            relay: Relay::new(MAX_AUTHORS),
+            relay: Relay::new(MAX_AUTHORS, Precedence::BySeniority),
             authors: BTreeMap::new(),
             scribe: None,
             named: config.upstreams.iter().map(|_| Named::default()).collect(),
@@ -293,7 +293,10 @@ impl Bulletins {
                 let is_direct = node.link_to(&bulletin.author) == Some(peer);
                 match author.fit(now_ms, bulletin, is_direct, most_pages) {
                     Fit::News if bulletin.is_signed(&self.config.chain) => {
-                        author.put((now, now_ms), (**bulletin).clone(), is_direct)
+                        author.put((now, now_ms), (**bulletin).clone(), is_direct);
+                        if !is_direct {
+                            self.relay.on_progress(peer);
+                        }
                     }
                     Fit::News => return self.relay.on_forgery(now, peer),
                     Fit::Early => return self.relay.ask_again(peer),

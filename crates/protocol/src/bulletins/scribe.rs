@@ -54,13 +54,14 @@ impl Scribe {
             self.log.put(sign(Body::Page { number, changes }));
         }
         let (notes, summary, end) = custody.briefing(node.now, node.members);
-        let is_whole = changes.len() < MAX_CHANGES && notes.len() <= MAX_NOTES;
+        let has_more = changes.len() == MAX_CHANGES;
+        let is_whole = !has_more && notes.len() <= MAX_NOTES;
         let notes = List(notes.into_iter().take(MAX_NOTES).collect());
         let (next, end) = (self.log.bookmark().next, if is_whole { end } else { Sequel::Unread });
         let head = Box::new(Head { first, next, end, summary, notes });
         self.log.put(sign(Body::Head { head }));
         // Ticks are not exact, and the one that is due must not be missed.
-        self.due_at = if is_whole { node.now + HEARTBEAT * 9 / 10 } else { node.now };
+        self.due_at = if has_more { node.now } else { node.now + HEARTBEAT * 9 / 10 };
     }
 
     /// The first page that still lists a block. If the log is mostly obsolete, also that page's blocks, which are written

@@ -70,7 +70,7 @@ impl Rig {
 
     /// A bulletin that the upstream signs so much later than now, by this node's clock.
     fn signed(&self, later_ms: i64, body: Body) -> Bulletin {
-        let time_ms = self.bulletins.wall_ms(self.now).saturating_add_signed(later_ms);
+        let time_ms = self.bulletins.clock.unix_ms(self.now).saturating_add_signed(later_ms);
         Bulletin::sign(&config(PROPOSER).chain, &key(PROPOSER), LOG, time_ms, body)
     }
 

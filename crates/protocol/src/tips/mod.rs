@@ -31,7 +31,7 @@ use self::board::Board;
 use self::own::Own;
 use self::past::Past;
 use self::trust::Trust;
-use crate::relay::{Node, Relay};
+use crate::relay::{Node, Precedence, Relay};
 
 /// Something that the driver has done for the tips.
 #[derive(Clone, Debug)]
@@ -121,7 +121,7 @@ impl Tips {
             board: Board::new(&config, now),
             own: Own::new(&config, now),
             past: Past::new(),
-            relay: Relay::new(MAX_SIGNERS),
+            relay: Relay::new(MAX_SIGNERS, Precedence::ByTurns),
             trust: is_trusting.then(|| Trust::new(now)),
             orders: VecDeque::new(),
             due_at: Time::NEVER,
