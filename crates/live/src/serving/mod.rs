@@ -21,6 +21,7 @@ mod reader;
 mod seats;
 mod session;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use swell_codec::{Pieces, Root};
@@ -83,6 +84,8 @@ struct Turn {
 pub(crate) struct Serving {
     /// One for each connection.
     children: Vec<Child>,
+    /// Where each is among them.
+    positions: BTreeMap<FollowerId, usize>,
     seats: Seats,
     introductions: Introductions,
     /// Who is about to connect.
@@ -151,6 +154,7 @@ impl Serving {
     pub fn new(now: Time, config: &Config) -> Self {
         Self {
             children: Vec::new(),
+            positions: BTreeMap::new(),
             seats: Seats::new(now, config.slot_duration, config.max_serve),
             introductions: Introductions::default(),
             newcomer: None,
@@ -165,7 +169,7 @@ impl Serving {
     }
 
     fn child(&mut self, id: FollowerId) -> Option<&mut Child> {
-        self.children.iter_mut().find(|child| child.id == id)
+        self.positions.get(&id).map(|&at| &mut self.children[at])
     }
 
     pub fn on_newcomer(&mut self, id: FollowerId, newcomer: Newcomer) {
@@ -175,6 +179,7 @@ impl Serving {
     pub fn on_connected(&mut self, cx: &mut Cx, id: FollowerId, packet_bytes: usize) {
         self.on_disconnected(cx, id);
         let newcomer = self.newcomer.take().filter(|it| it.0 == id && !is_guest(id)).map(|it| it.1);
+        self.positions.insert(id, self.children.len());
         self.children.push(Child::new(cx.now, id, packet_bytes));
         self.seats.add(cx.now, id, newcomer);
         if newcomer.is_none_or(|it| it.welcome == Welcome::Listed) {
@@ -193,16 +198,17 @@ impl Serving {
     pub fn on_disconnected(&mut self, cx: &mut Cx, id: FollowerId) {
         self.seats.remove(id);
         self.introductions.forget(id);
-        if self.children.extract_if(.., |it| it.id == id).next().is_some_and(|it| it.is_reported) {
+        let Some(gone) = self.positions.remove(&id) else { return };
+        self.positions.values_mut().filter(|at| **at > gone).for_each(|at| *at -= 1);
+        if self.children.remove(gone).is_reported {
             cx.report(Report::LinkDown(id.connection()));
         }
     }
 
     /// Takes in a packet, and gives the messages whose turn has come.
     pub fn on_packet(&mut self, cx: &mut Cx, id: FollowerId, packet: Packet) -> Vec<Message> {
-        let Some(child) = self.children.iter_mut().find(|child| child.id == id) else {
-            return Vec::new();
-        };
+        let Some(&at) = self.positions.get(&id) else { return Vec::new() };
+        let child = &mut self.children[at];
         if let Some(ack) = &packet.ack {
             let mut lost = Vec::new();
             child.session.link.acknowledged(cx.now, ack, &mut lost);
@@ -495,6 +501,7 @@ impl Serving {
         let most = MAX_FEEDS * cx.scale + child::MAX_SENT;
         assert!(self.children.iter().all(|it| it.feeds.len() <= most && it.sent.len() <= most));
         assert_eq!(self.seats.claims().count(), self.children.len());
+        assert!(self.ids().enumerate().all(|(at, id)| self.positions.get(&id) == Some(&at)));
         self.seats.check_invariants();
     }
 }

@@ -7,7 +7,7 @@
 //! no room for the relays that make more seats. Among equals the incumbent stays. Keys are free and relaying cannot be
 //! proved, so strangers of one subnet share one claim, and nobody has a reputation.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -93,6 +93,10 @@ pub(crate) fn subnet(address: SocketAddr, (v4_bits, v6_bits): (u32, u32)) -> Opt
 pub(super) struct Seats {
     /// One for each child.
     claims: BTreeMap<FollowerId, Claim>,
+    /// The children that have seats. They are few, so a subscription costs no pass over all the others.
+    seated: BTreeSet<FollowerId>,
+    /// The children whose subscriptions or seats have changed since the last offers.
+    changed: BTreeSet<FollowerId>,
     pub supply: Supply,
     pub load: Load,
     /// The operator's bound on all that followers get, in bytes a second.
@@ -109,6 +113,10 @@ impl Seats {
 
     pub fn claims(&self) -> impl Iterator<Item = (FollowerId, &Claim)> {
         self.claims.iter().map(|(&id, claim)| (id, claim))
+    }
+
+    fn seated(&self) -> impl Iterator<Item = (FollowerId, &Claim)> {
+        self.seated.iter().filter_map(|&id| Some((id, self.claim(id)?)))
     }
 
     /// What a child is pushed of this proposer's block, and whether it relays some of that.
@@ -133,11 +141,11 @@ impl Seats {
     }
 
     pub fn taken(&self) -> u32 {
-        self.claims.values().map(|it| it.seated().seats()).sum()
+        self.seated().map(|it| it.1.seated().seats()).sum()
     }
 
     fn relays_of(&self, stripes: Stripes) -> u32 {
-        self.claims.values().map(|it| (it.seated().whole & stripes).len()).sum()
+        self.seated().map(|it| (it.1.seated().whole & stripes).len()).sum()
     }
 
     /// What all children are told.
@@ -159,6 +167,8 @@ impl Seats {
     pub fn new(now: Time, slot: Duration, ceiling: Option<f64>) -> Self {
         Self {
             claims: BTreeMap::new(),
+            seated: BTreeSet::new(),
+            changed: BTreeSet::new(),
             supply: Supply::default(),
             load: Load::new(now, slot),
             ceiling: ceiling.unwrap_or(f64::INFINITY),
@@ -175,6 +185,18 @@ impl Seats {
 
     pub fn remove(&mut self, id: FollowerId) {
         self.claims.remove(&id);
+        self.seated.remove(&id);
+        self.changed.remove(&id);
+    }
+
+    fn set_granted(&mut self, id: FollowerId, change: impl FnOnce(Stripes) -> Stripes) {
+        let Some(claim) = self.claims.get_mut(&id) else { return };
+        claim.granted = change(claim.granted);
+        match claim.granted.is_empty() {
+            true => self.seated.remove(&id),
+            false => self.seated.insert(id),
+        };
+        self.changed.insert(id);
     }
 
     /// Takes a child's subscription. It keeps the seats that it has, and gets the others that it asks for if it can.
@@ -187,26 +209,32 @@ impl Seats {
         let Share { part, whole } = subscription.seated;
         subscription.seated = Share { part: part - whole, whole: whole & relayed };
         let (had, wants) = (claim.seated(), subscription.seated);
-        claim.granted = (had.part & wants.part) | (had.whole & wants.whole);
+        let kept = (had.part & wants.part) | (had.whole & wants.whole);
         claim.advice = match subscription.role {
             Role::Reachable => claim.advice.or_else(|| Some(self.advise())),
             Role::Leaf | Role::Relay { .. } => None,
         };
         claim.subscription = subscription;
-        let is_neighbour = |it: &Claim| !it.granted.is_empty() && it.subnet() == claim.subnet();
-        let may_sit = claim.subnet().is_none() || !self.claims.values().any(is_neighbour);
-        let new = (wants.stripes() & self.supply.stripes) - claim.granted;
+        let subnet = claim.subnet();
+        let may_sit = subnet.is_none() || self.seated().all(|it| it.1.subnet() != subnet);
+        let new = (wants.stripes() & self.supply.stripes) - kept;
         self.claims.insert(id, claim);
+        self.set_granted(id, |_| kept);
         new.iter().filter(|_| may_sit).for_each(|stripe| self.grant(id, stripe));
     }
 
     /// The stripe that the fewest children relay, or are about to.
     fn advise(&mut self) -> u8 {
-        let has = |claim: &Claim, stripe| {
-            claim.advice == Some(stripe) || claim.subscription.role == Role::Relay { stripe }
-        };
+        let mut counts = BTreeMap::<u8, usize>::new();
+        for claim in self.claims.values() {
+            let stripe = match claim.subscription.role {
+                Role::Relay { stripe } => Some(stripe),
+                Role::Leaf | Role::Reachable => claim.advice,
+            };
+            stripe.into_iter().for_each(|it| *counts.entry(it).or_default() += 1);
+        }
         let stripes = Stripes::ALL.iter().map(|step| (self.next_advice + step) % Stripes::COUNT);
-        let scarce = stripes.min_by_key(|&it| self.claims.values().filter(|c| has(c, it)).count());
+        let scarce = stripes.min_by_key(|it| counts.get(it));
         let scarce = scarce.expect("there are 16");
         self.next_advice = (scarce + 1) % Stripes::COUNT;
         scarce
@@ -227,7 +255,7 @@ impl Seats {
             && let Some(displaced) = self.lowest(excess, yields)
         {
             self.revoke(displaced);
-            self.claims.entry(id).and_modify(|claim| claim.granted |= Stripes::only(stripe));
+            self.set_granted(id, |it| it | Stripes::only(stripe));
         }
     }
 
@@ -238,7 +266,7 @@ impl Seats {
         yields: impl Fn(Rank, u8) -> bool,
     ) -> Option<Vec<(FollowerId, u8)>> {
         let mut held = Vec::new();
-        for (id, claim) in self.claims().filter(|_| seats > 0) {
+        for (id, claim) in self.seated().filter(|_| seats > 0) {
             let stripes = claim.granted.iter().filter(|&it| yields(claim.rank(it), it));
             held.extend(stripes.map(|it| (claim.rank(it), std::cmp::Reverse(claim.since), id, it)));
         }
@@ -255,13 +283,16 @@ impl Seats {
 
     fn revoke(&mut self, stripes: Vec<(FollowerId, u8)>) {
         for (id, stripe) in stripes {
-            self.claims.entry(id).and_modify(|it| it.granted = it.granted - Stripes::only(stripe));
+            self.set_granted(id, |it| it - Stripes::only(stripe));
         }
     }
 
     /// Takes back the seats that this supply and the present load no longer allow.
     pub fn resupply(&mut self, supply: Supply) {
-        self.claims.values_mut().for_each(|claim| claim.granted = claim.granted & supply.stripes);
+        self.seated
+            .clone()
+            .into_iter()
+            .for_each(|id| self.set_granted(id, |it| it & supply.stripes));
         self.supply = supply;
         let excess = self.taken().saturating_sub(self.count());
         self.revoke(self.lowest(excess, |_, _| true).unwrap_or_default());
@@ -275,8 +306,17 @@ impl Seats {
             let (delay_ms, before_ms) = (it.path.delay_ms.into(), it.path.queue_ms.into());
             [delay_ms, before_ms, queue_ms(it.taken), queue_ms(it.taken_by_relays)]
         };
-        let mut offers = Vec::new();
-        for (&id, claim) in self.claims.iter_mut().filter(|it| it.1.subscription.number > 0) {
+        let (mut offers, changed) = (Vec::new(), std::mem::take(&mut self.changed));
+        let ids = if is_routine {
+            self.claims.keys().copied().collect()
+        } else {
+            Vec::from_iter(changed)
+        };
+        for id in ids {
+            let Some(claim) = self.claims.get_mut(&id).filter(|it| it.subscription.number > 0)
+            else {
+                continue;
+            };
             let (number, granted, told) = (claim.subscription.number, claim.granted, &claim.offer);
             let has_moved = || {
                 let mut pairs = figures(told).into_iter().zip(figures(&common));
@@ -314,5 +354,7 @@ impl Seats {
 
     pub fn check_invariants(&self) {
         assert!(self.taken() <= OF_RELAY.0);
+        let seated = self.claims().filter(|it| !it.1.granted.is_empty()).map(|it| it.0);
+        assert!(seated.eq(self.seated.iter().copied()));
     }
 }

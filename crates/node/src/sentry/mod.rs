@@ -13,6 +13,7 @@
 //! |---|---|
 //! | `format` | what a tenant and its sentry say to each other |
 //! | `server` | who is a tenant, and which has the sentry's port |
+//! | `proofs` | whose proofs of the key are checked |
 //! | `flows` | which peers' datagrams reach a tenant |
 //! | `outbox` | which datagrams leave in one burst |
 //! | `client` | which of a node's sentries answer |
@@ -22,6 +23,7 @@ mod client;
 mod flows;
 mod format;
 mod outbox;
+mod proofs;
 mod server;
 #[cfg(test)]
 mod tests;

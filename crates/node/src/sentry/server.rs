@@ -13,9 +13,9 @@ use swell_protocol::{PublicKey, Time};
 use super::flows::Flows;
 use super::format::{Cookie, Header, MAX_FOUND, MAX_NAME_BYTES, Message, statement};
 use super::outbox::Outbox;
+use super::proofs::Proofs;
 use crate::random::random_bytes;
 use crate::socket::{Burst, Route, Socket, UdpSocket};
-use crate::transport::{Budget, Rate};
 
 /// An active process, its spares, and one that has just restarted elsewhere. A further one replaces the longest silent.
 const MAX_TENANTS: usize = 4;
@@ -25,8 +25,6 @@ const SILENT_AFTER: Duration = Duration::from_millis(1500);
 const TENANT_LIFE: Duration = Duration::from_secs(15);
 /// A challenge can be answered for between one and two of these.
 const COOKIE_LIFE_S: u64 = 5;
-/// Signature checks take a twentieth of a core at most. Only a host that has shown its address gets one.
-const PROOFS: Rate = Rate::per_second(1000, 100);
 /// Each lookup of a name has a thread. Further ones are dropped, and asked for again.
 const MAX_LOOKUPS: usize = 128;
 /// How often tables are swept, and the request to stop is looked at.
@@ -56,7 +54,7 @@ struct Relay {
     /// What leaves the sentry's port for peers, and for tenants.
     outward: Outbox,
     inward: Outbox,
-    proofs: Budget,
+    proofs: Proofs,
     /// Each lookup holds a clone.
     replier: Arc<std::sync::Mutex<Box<dyn Socket>>>,
     dropped: u64,
@@ -94,7 +92,7 @@ impl Sentry {
             flows: Flows::default(),
             outward: Outbox::new(handle_of(&socket)?),
             inward: Outbox::new(handle_of(&socket)?),
-            proofs: Budget::default(),
+            proofs: Proofs::default(),
             replier: Arc::new(handle_of(&socket)?.into()),
             dropped: 0,
         };
@@ -224,12 +222,13 @@ impl Relay {
             (Message::Proof { cookie, sentry, signature }, _) => {
                 let is_ours = |period| is_equal(&cookie, &self.cookie(route.remote, period));
                 if !([period, period - 1].into_iter().any(is_ours)
-                    && self.proofs.spend(now, PROOFS))
+                    && self.proofs.may_check(now, route.remote))
                 {
                     return false;
                 }
                 let has_key = self.key.signed(&statement(&cookie, sentry), &signature);
                 if has_key && self.is_own_address(sentry, route) {
+                    self.proofs.on_proved(route.remote);
                     self.admit(now, route, cookie);
                     return true;
                 }
