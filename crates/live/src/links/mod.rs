@@ -401,6 +401,11 @@ impl Links {
         }
     }
 
+    /// Forgets the dials to validators that have left all sets.
+    pub fn prune(&mut self, is_known: impl Fn(PeerId) -> bool) {
+        self.dials.retain(|&peer, dial| dial.is_under_way || is_known(peer));
+    }
+
     pub fn on_keep(&mut self, peer: PeerId, keep: bool) {
         if let Some(session) = self.sessions.get_mut(&peer) {
             session.they_keep = keep;

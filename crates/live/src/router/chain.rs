@@ -88,6 +88,8 @@ impl Live {
         self.overlays.prune(|epoch| self.peers.members.has_epoch(epoch));
         self.cx.records.prune(held);
         self.close_unadmitted();
+        let Peers { links, members, .. } = &mut self.peers;
+        links.prune(|peer| members.key_of(peer).is_some());
         self.route();
     }
 

@@ -28,6 +28,8 @@ pub(in crate::transfers) const CROWD: usize = 32;
 pub(in crate::transfers) const TURN_PART: u32 = 4;
 /// So many askers are looked through for one that is to be preferred.
 const MAX_LOOKS: usize = 64;
+/// A look that finds no piece is repeated while it wakes feeds, but no more often than this. The rest wait for the next call.
+const MAX_FRUITLESS_LOOKS: usize = 1024;
 
 /// A piece to send now.
 #[derive(Clone)]
@@ -244,6 +246,7 @@ impl Transfers {
         self.scheduler.update(&mut self.memory, order);
         self.scheduler.agenda.wake(cx.now);
         self.unpark(order, &is_open);
+        let mut looks = 1..MAX_FRUITLESS_LOOKS;
         let next = loop {
             if let Some(next) = self.first_due(cx, order, (&is_open, &has_room), env) {
                 break next;
@@ -251,7 +254,7 @@ impl Transfers {
             // A look that finds no piece can still wake feeds, as when a seeder begins to wait.
             let first = self.scheduler.agenda.ready().next();
             self.scheduler.update(&mut self.memory, order);
-            if self.scheduler.agenda.ready().next() == first {
+            if self.scheduler.agenda.ready().next() == first || looks.next().is_none() {
                 return None;
             }
         };
