@@ -79,6 +79,8 @@ struct Trial {
     bytes: f64,
     span: Duration,
     is_fastest: bool,
+    /// Its rate, if the ceilings of its helpers have held it to that.
+    held_to: Option<f64>,
     read_at: Time,
 }
 
@@ -270,7 +272,9 @@ impl Prober {
         gauge.burst = is_burst.then(|| BurstMeter::new(start, direction, &peers));
         // A train at twice the link's rate leaves a queue as long as itself.
         let read_at = cx.now + farthest + 2 * span + SLACK;
-        Some(Trial { direction, helpers: peers, bytes, span, is_fastest: rate < wanted, read_at })
+        let is_fastest = rate < wanted;
+        let held_to = (is_fastest && each < most_each).then_some(rate);
+        Some(Trial { direction, helpers: peers, bytes, span, is_fastest, held_to, read_at })
     }
 
     fn read(&mut self, cx: &mut Cx, trial: &Trial, gauge: &mut Gauge) {
@@ -289,7 +293,10 @@ impl Prober {
             return;
         }
         schedule.found = gauge.controller.rate();
-        let cost = seconds(trial.bytes / schedule.found);
+        // Such trains leave a guess as it is, so they would never end. It is their helpers' links that they fill.
+        let is_in_vain = schedule.probes > 2 && gauge.controller.confidence() == Confidence::Guess;
+        let rate = trial.held_to.filter(|_| is_in_vain).unwrap_or(schedule.found);
+        let cost = seconds(trial.bytes / rate);
         schedule.paid_at = match schedule.probes {
             1 => cx.now + SECOND_WAIT,
             _ => schedule.paid_at + seconds(cost.as_secs_f64() / BUDGET_SHARE),

@@ -193,8 +193,7 @@ fn a_sender_hears_at_once_that_its_grant_has_been_cut() {
 }
 
 #[test]
-#[should_panic(expected = "its trains never end")]
-fn known_issue_n_hist20_idle_nodes_with_a_low_ceiling_on_the_downlink_alone_send_little_padding() {
+fn idle_nodes_with_a_low_ceiling_on_the_downlink_alone_send_little_padding() {
     const CEILING: f64 = 2.0 * BYTES_PER_MBIT;
     let mut network = super::network::Network::ready(2);
     network.settings = |it| it.max_down = Some(CEILING);
