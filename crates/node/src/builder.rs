@@ -123,6 +123,7 @@ impl Builder {
         builder.sets.extend(sets);
         builder.source = Source::Roster;
         builder.may_be_cut = !is_whole;
+        file.check_guard()?;
         builder.guards = GuardSettings::of(file)?;
         builder.genesis_unix_ms = roster.genesis_unix_ms;
         builder.config.rounds_per_height = roster.rounds_per_height.unwrap_or(NonZeroU64::MIN);

@@ -156,6 +156,23 @@ pub struct ConfigFile {
 }
 
 impl ConfigFile {
+    /// Refuses the settings of a guard that would have no effect. One that names its guard may keep those of an earlier etcd.
+    pub(crate) fn check_guard(&self) -> Result<(), StartError> {
+        let for_etcd = [
+            ("guard_user", self.guard_user.is_some()),
+            ("guard_password_file", self.guard_password_file.is_some()),
+            ("guard_ca_file", self.guard_ca_file.is_some()),
+            ("guard_cert_file", self.guard_cert_file.is_some()),
+            ("guard_key_file", self.guard_key_file.is_some()),
+        ];
+        match (&self.guard, for_etcd.iter().find(|it| it.1)) {
+            (None, Some((name, _))) => Err(StartError::NoGuardNamed(name)),
+            (None | Some(GuardSetting::Peers), _) => Ok(()),
+            _ if self.upstreams.is_empty() => Ok(()),
+            _ => Err(StartError::GuardAtFollower),
+        }
+    }
+
     /// The settings that are given, and that only earlier releases used.
     pub fn ignored_settings(&self) -> impl Iterator<Item = &'static str> {
         let margin = self.dispersal_margin.map(|_| "dispersal_margin");

@@ -56,6 +56,16 @@ pub enum StartError {
     /// HTTPS has no certificate, or no key.
     #[error("`api_tls` has no certificate; set both `tls_cert_file` and `tls_key_file`")]
     NoCertificate,
+    /// A setting for etcd is given, and no guard. The key would sign without the guard that it was meant to have.
+    #[error(
+        "`{0}` is for a guard on etcd, and `guard` is not set; set it to etcd://HOST:PORT, or remove `{0}`"
+    )]
+    NoGuardNamed(&'static str),
+    /// A follower is given a guard that it would not use.
+    #[error(
+        "a follower signs no block, and uses no guard; remove `guard`, or `upstreams` if this is a validator"
+    )]
+    GuardAtFollower,
     /// The read-only token is the full one.
     #[error("the read-only token is the same as the full one; write another to `read_token_file`")]
     SameTokens,

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use swell_node::{PublicKey, Sentry};
 
 use crate::log::Log;
@@ -38,6 +38,10 @@ fn stop_at_signals() {
 }
 
 pub fn run(Args { listen, key, reached_at }: Args) -> Result<ExitCode> {
+    ensure!(
+        key.is_well_formed(),
+        "{key} is no public key; give --for the node's key, as its roster has it"
+    );
     let sentry = Sentry::bind(listen, key)
         .with_context(|| format!("cannot listen on {listen}; change --listen, or free the port"))?
         .reached_at(reached_at);

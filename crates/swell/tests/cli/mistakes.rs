@@ -160,3 +160,16 @@ fn a_folder_with_a_dollar_inside_its_name_is_made_unless_that_is_a_variable() {
     network.fails("join --behind-nat --out vol$USER/new", "not expanded");
     network.succeeds("join --behind-nat --out vol$a/new");
 }
+
+#[test]
+fn a_guard_that_would_not_be_used_and_a_sentry_for_no_key_are_refused() {
+    let network = Network::init(1, "");
+    network.fails("run --guard-user swell @0", "`guard` is not set");
+    let upstream = format!("{}@127.0.0.1:9", swell_node::SecretKey::from_bytes([1; 32]).public());
+    network.succeeds(&format!("join --out follower --roster net/roster.toml --follow {upstream}"));
+    network.fails("run --config follower/config.toml --guard local", "uses no guard");
+    network.fails(
+        &format!("sentry --listen 127.0.0.1:0 --for {}", "00".repeat(32)),
+        "is no public key",
+    );
+}
