@@ -218,3 +218,72 @@ impl Polls {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use swell_types::fixture::{ME, SLOT, START, config, epoch, ms, validators};
+    use swell_types::seam::Link;
+    use swell_types::wire::Field;
+
+    use super::*;
+
+    /// Peers, linked or not, answer with edited bytes while clients begin and cancel polls.
+    #[test]
+    fn whatever_peers_answer_each_poll_ends_once_and_names_each_linked_peer_once() {
+        let members = Membership::new(START, &config(ME), epoch(validators(0..8)), SLOT);
+        let link = |peer| Link { peer, is_live: true, is_contact: true, rtt: None, backlog: 0 };
+        let links = Links { all: (1..6).map(PeerId).map(link).collect(), ..Links::default() };
+        let (mut random, mut polls) = (blake3::Hasher::new().finalize_xof(), Polls::default());
+        let (root, mut now) = (Root::from_bytes([7; 32]), START);
+        let (mut open, mut answered) = (BTreeSet::new(), 0);
+        for step in 0..50_000 {
+            let mut draws = [0; 5];
+            random.fill(&mut draws);
+            let slot = draws[1].is_multiple_of(2).then_some(SLOT);
+            match draws[0] % 16 {
+                _ if step == 49_999 => polls.on_tick(now + PATIENCE, &members, &links),
+                0 if step < 49_000 => {
+                    open.insert(QueryId(step));
+                    polls.begin(QueryId(step), (root, slot), None, &members, false);
+                }
+                1 if draws[2] < 32 => open.pop_first().into_iter().for_each(|id| polls.cancel(id)),
+                2 | 3 => {
+                    now += ms(250);
+                    polls.on_tick(now, &members, &links);
+                }
+                _ => {
+                    let timed = Some(Timed { is_done: true, ms: u32::MAX, bound: draws[4] });
+                    let mut bytes = Message::Answer { root, slot, is_known: true, timed }.encoded();
+                    bytes
+                        .get_mut(usize::from(draws[3]) % 96)
+                        .into_iter()
+                        .for_each(|it| *it = draws[4]);
+                    if let Ok(Message::Answer { root, slot, is_known, timed }) =
+                        Message::decoded(&bytes)
+                    {
+                        polls.on_answer(
+                            now,
+                            PeerId(u32::from(draws[2] % 10)),
+                            (root, slot),
+                            is_known,
+                            timed,
+                        );
+                    }
+                }
+            }
+            while let Some(order) = polls.poll_order() {
+                let Order::Reply(id, reply) = order else { continue };
+                assert!(open.remove(&id));
+                if let Reply::Timings(timings) = reply {
+                    let keys = BTreeSet::from_iter(timings.peers.iter().map(|it| it.key));
+                    assert_eq!((keys.len(), timings.peers.len()), (5, 5));
+                    answered += timings.peers.iter().filter(|it| it.ms.is_some()).count();
+                }
+            }
+            assert!(polls.open.len() <= MAX_POLLS);
+        }
+        assert!(open.is_empty() && answered > 100, "{answered}");
+    }
+}

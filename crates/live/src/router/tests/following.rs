@@ -1,3 +1,4 @@
+mod churn;
 mod proposer;
 mod pushes;
 mod questions;
