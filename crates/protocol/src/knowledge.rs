@@ -186,7 +186,11 @@ impl<'a> Knowledge<'a> {
     /// Why this node does not hear the network.
     fn isolation(&self) -> Option<Reason> {
         let (view, members) = (self.custody.view(), self.members());
-        let is_ahead = view.least.is_some() && view.proven < *members.live_slots().start();
+        // An upstream that is silent, or has yet to hear its own peers, has proved no slot. That says nothing of this node's.
+        let is_ahead = match self.is_follower {
+            true => view.leads_upstreams,
+            false => view.least.is_some() && view.proven < *members.live_slots().start(),
+        };
         first([
             (self.custody.custodian().is_paused(self.now), Reason::Paused),
             (view.has_left, Reason::LeftSet),

@@ -26,6 +26,7 @@ mod relay;
 mod swarm;
 pub mod timings;
 pub mod tips;
+mod vouching;
 
 pub use engine::{Engine, Input, Output};
 pub use knowledge::Faults;

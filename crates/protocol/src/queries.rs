@@ -25,6 +25,7 @@ use swell_types::{Event, Membership, Slot, Time};
 
 use self::block::{Get, Searches};
 use self::certificate::Gathering;
+pub(crate) use self::certificate::certifying_set;
 use self::stream::{Reading, Withdrawals};
 use crate::knowledge::Knowledge;
 use crate::{BlockName, Output, Query, QueryId, QueryLimit, Reply, custody, live};

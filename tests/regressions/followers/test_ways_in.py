@@ -11,7 +11,6 @@ from regressions.steps import crowd, start_together
 from rig import happens, until
 
 
-@pytest.mark.open
 @pytest.mark.bug("C163")
 @pytest.mark.nightly
 @pytest.mark.seconds(45)
@@ -46,7 +45,6 @@ def test_a_newcomer_to_a_public_network_gets_in_while_relays_have_room(network, 
     assert not [node for node in followers if not node.is_ready()]
 
 
-@pytest.mark.open
 @pytest.mark.bug("C164")
 @pytest.mark.nightly
 @pytest.mark.seconds(90)
@@ -67,7 +65,6 @@ def test_a_follower_finds_a_moved_upstream_that_was_down_for_a_time(network, tri
     assert time.monotonic() - began < 15
 
 
-@pytest.mark.open
 @pytest.mark.bug("C164")
 @pytest.mark.nightly
 @pytest.mark.seconds(120)

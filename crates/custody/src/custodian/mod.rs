@@ -173,6 +173,10 @@ impl Custodian {
         self.headers.on_certificate(cx, &mut self.holdings, &self.repairer.attendance, certificate);
     }
 
+    pub(crate) fn on_certified(&mut self, cx: &mut Cx, header: Header) {
+        self.headers.on_certified(cx, &mut self.holdings, &self.repairer.attendance, header);
+    }
+
     /// A client waits for this root, and may have named its slot. Gives the answer if memory has it.
     pub(crate) fn on_request(
         &mut self,

@@ -21,6 +21,15 @@ pub struct Lacking {
 }
 
 impl Custody {
+    /// The headers of the blocks that this node keeps on too few peers' word, and that validators may still certify.
+    pub fn unjudged_copies(&self, now: Time, members: &Membership) -> Vec<Header> {
+        let env = &self.env(now, members);
+        self.custodian()
+            .unjudged(env)
+            .copies(self.retained(now, members).oldest..members.slot())
+            .collect()
+    }
+
     /// What this node lacks. Unless `is_thorough`, it may leave out the blocks that have raised an event or are
     /// partly on disk. A thorough answer reads the whole ledger. `lacks_set` says whether a slot's validator set may be
     /// another than the one in use, by which a true header would seem to be out of turn.

@@ -34,6 +34,8 @@ pub struct View {
     pub is_ahead: bool,
     /// True if this node's wall clock is beyond the live slots of an honest peer, and of more peers than are level with it.
     pub(crate) is_clock_ahead: bool,
+    /// True at a follower that hears upstreams, if all of those have yet to reach its live slots.
+    pub leads_upstreams: bool,
     /// True if no validator admits this node any more, so that it hears of no block.
     pub has_left: bool,
     /// A slot that an honest peer is in by now. This node is behind if that is beyond its live slots.

@@ -79,7 +79,21 @@ impl Headers {
         count_refusal(cx, holdings, &header);
     }
 
-    /// Takes a verified certificate. It vouches for its header, whatever this node knows of the slot's proposer.
+    /// A verified certificate vouches for its header, whatever this node knows of the slot's proposer.
+    pub fn on_certified(
+        &mut self,
+        cx: &mut Cx,
+        holdings: &mut Holdings,
+        attendance: &Attendance,
+        header: Header,
+    ) {
+        if !holdings.is_accepted(&header) && header.slot >= cx.members.oldest_slot() {
+            self.accept(cx, holdings, attendance, header);
+        }
+        self.accept_copy(cx, holdings, attendance, &header);
+    }
+
+    /// Takes a verified certificate, and keeps it.
     pub fn on_certificate(
         &mut self,
         cx: &mut Cx,
@@ -88,10 +102,7 @@ impl Headers {
         certificate: Arc<Certificate>,
     ) {
         let header = certificate.header;
-        if !holdings.is_accepted(&header) && header.slot >= cx.members.oldest_slot() {
-            self.accept(cx, holdings, attendance, header);
-        }
-        self.accept_copy(cx, holdings, attendance, &header);
+        self.on_certified(cx, holdings, attendance, header);
         let Some(entry) = holdings.ledger.get(header.commitment.root()) else { return };
         let is_better = match entry.lease(ClaimKey::Certified).map(|lease| &lease.claim) {
             Some(Claim::Certified { certificate: stored }) if stored.header.slot == header.slot => {

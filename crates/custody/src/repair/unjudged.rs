@@ -5,7 +5,8 @@
 //! | was not told whose slot it is | the chain names the signer, or over a third of the stake lists it | the chain names another |
 //! | finds the block too large or too old | over a third of the stake lists it | it has read the lists, and they have too few |
 //!
-//! A follower never refuses by lists, since its one honest upstream may be the one that has the header.
+//! A follower never refuses by lists, since its one honest upstream may be the one that has the header. It accepts a header
+//! that its upstreams list, or whose certificate it has fetched.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -55,8 +56,7 @@ impl Unjudged<'_> {
     /// for lists. Otherwise any validator could withhold the list of each slot that has room for a further proposer.
     pub fn slots(&self, among: Range<Slot>) -> BTreeSet<Slot> {
         let is_named = |slot| !self.cx.members.proposers(slot).is_empty();
-        let copies = self.ledger.unaccepted(among.clone());
-        let copies = copies.filter(|it| !is_named(it.slot) && self.is_unnamed_copy(it));
+        let copies = self.copies(among.clone()).filter(|it| !is_named(it.slot));
         let mut slots = BTreeSet::from_iter(copies.map(|it| it.slot));
         // Only a slot's first header that awaits lists counts, or a liar could show a new one in each list.
         let mut first_seen = BTreeMap::new();
@@ -76,6 +76,11 @@ impl Unjudged<'_> {
         let refused = by_time.partition_point(|it| self.has_lists_since(it.0));
         slots.extend(by_time[refused..].iter().map(|it| it.1));
         slots
+    }
+
+    /// Those in these slots whose blocks the ledger keeps.
+    pub fn copies(&self, among: Range<Slot>) -> impl Iterator<Item = Header> {
+        self.ledger.unaccepted(among).copied().filter(|it| self.is_unnamed_copy(it))
     }
 
     /// When the latest came of those that pass a test, unless lists have settled them all.

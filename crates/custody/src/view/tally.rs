@@ -94,6 +94,7 @@ impl Tally<'_> {
         let (now, members) = (self.now, self.members);
         let (rosters, is_clock_ahead) = (self.rosters(), self.is_clock_ahead());
         View {
+            leads_upstreams: false,
             is_supported: self.has_started && self.is_supported() && !is_clock_ahead,
             is_clock_ahead,
             is_partitioned: self.is_partitioned(),

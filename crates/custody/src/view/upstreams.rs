@@ -149,6 +149,8 @@ impl Upstreams {
 
         let mut new = cx.view;
         new.is_partitioned = !best.is_some_and(|it| supports(it) && !it.1.lacks_headers);
+        let lags = |it: &(_, &Summary, _)| super::is_before_live(cx.members, slot_now(it.0, it.1));
+        new.leads_upstreams = !heard.is_empty() && heard.iter().all(lags);
         if let Some(least) = heard.iter().map(|it| it.1.slot).min() {
             (new.latest, new.least) = (least, Some(least));
             new.is_supported = heard.iter().any(supports);

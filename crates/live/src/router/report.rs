@@ -175,7 +175,7 @@ impl Live {
     /// True if half of the lanes have a source, or at a follower if an upstream answers.
     pub fn has_sources(&self) -> bool {
         if self.is_follower() {
-            return self.follower.named().iter().any(|it| it.status().rtt_ms.is_some());
+            return self.follower.named().iter().any(|it| it.is_live());
         }
         let links = &self.peers.links;
         let epoch = self.peers.members.current_epoch();

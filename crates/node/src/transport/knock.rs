@@ -59,7 +59,7 @@ impl Knocks {
 impl Transport {
     /// Asks whether this key is at the address. [`poll_answered_knock`](Self::poll_answered_knock) says if it is.
     pub fn knock(&mut self, now: Now, key: PublicKey, remote: SocketAddr) {
-        let (door, nonce) = (Door::of(key), random_bytes());
+        let (door, nonce) = (Door::of(key), *random_bytes().first_chunk().expect("it has 32"));
         self.knocks.open.retain(|_, it| now.time - it.sent_at < PATIENCE);
         self.knocks.open.insert((door.0, remote), Knock { key, door, nonce, sent_at: now.time });
         let route = Route { remote, local_ip: None };
@@ -71,7 +71,13 @@ impl Transport {
     }
 
     /// Takes a check that belongs to no link. Returns false if it is neither a knock for this node nor the answer to one.
-    pub(super) fn on_knock(&mut self, now: Now, route: Route, name: LinkName, bytes: &[u8]) -> bool {
+    pub(super) fn on_knock(
+        &mut self,
+        now: Now,
+        route: Route,
+        name: LinkName,
+        bytes: &[u8],
+    ) -> bool {
         let Knocks { own, open, answered } = &mut self.knocks;
         let knock = open.get(&(name, route.remote));
         let door = knock.map(|it| it.door).or(Some(*own).filter(|it| it.0 == name));

@@ -301,7 +301,9 @@ impl Directory {
                     && neighbour.descendants.is_news(record)
                 {
                     let Some(record) = self.check(Some(peer), record.clone()) else { return };
-                    self.neighbours.entry(peer).and_modify(|it| it.descendants.put((*record).clone()));
+                    self.neighbours
+                        .entry(peer)
+                        .and_modify(|it| it.descendants.put((*record).clone()));
                     self.book.touch();
                 } else {
                     self.events.ignored += 1;
@@ -327,11 +329,16 @@ impl Directory {
         }
     }
 
-    fn check(&mut self, from: Option<PeerId>, record: AddressRecord) -> Option<Checked<AddressRecord>> {
+    fn check(
+        &mut self,
+        from: Option<PeerId>,
+        record: AddressRecord,
+    ) -> Option<Checked<AddressRecord>> {
         let checked = Checked::record(record, &self.config.chain);
         if checked.is_none() {
             self.events.forged += 1;
-            self.actions.extend(from.map(|peer| Action::Live(Command::Ban(peer, Offence::Malformed))));
+            self.actions
+                .extend(from.map(|peer| Action::Live(Command::Ban(peer, Offence::Malformed))));
         }
         checked
     }
@@ -449,7 +456,8 @@ impl Directory {
         let all = Vec::from_iter(all.cloned());
         let upstreams = self.neighbours.iter_mut().filter(|it| FollowerId::of(*it.0).is_none());
         let news = upstreams.filter(|it| it.1.is_live).filter_map(|(&peer, upstream)| {
-            let is_news = |it: &&AddressRecord| it.key() != upstream.key && upstream.descendants.is_news(it);
+            let is_news =
+                |it: &&AddressRecord| it.key() != upstream.key && upstream.descendants.is_news(it);
             let record = all.iter().find(is_news)?;
             upstream.descendants.put(record.clone());
             Some((peer, Addresses::Record { record: record.clone() }))
@@ -461,7 +469,8 @@ impl Directory {
 
     /// The newest record of each key, for lookups. A relay vouches for the addresses of those that it has passed up.
     fn published(&self) -> Vec<KnownRecord> {
-        let mut all = BTreeMap::from_iter(self.book.records().map(|it| (it.record.key(), it.clone())));
+        let mut all =
+            BTreeMap::from_iter(self.book.records().map(|it| (it.record.key(), it.clone())));
         for record in self.children().flat_map(|it| it.descendants.records()) {
             if all.get(&record.key()).is_none_or(|it| it.record.sequence() < record.sequence()) {
                 all.insert(record.key(), KnownRecord { record: record.clone(), proven: u8::MAX });

@@ -88,7 +88,8 @@ impl Probes {
     pub fn start(&mut self, now: Time, targets: impl Iterator<Item = Target>) -> Vec<Output> {
         let (mut outputs, mut waiting) = (Vec::new(), Vec::new());
         for target @ (key, address) in targets {
-            let new = Attempt { stage: Stage::Waiting(now), pause: RETRY.0, knock_at: now + KNOCK_GAP };
+            let new =
+                Attempt { stage: Stage::Waiting(now), pause: RETRY.0, knock_at: now + KNOCK_GAP };
             let attempt = self.attempts.entry(target).or_insert(new);
             let may_probe = self.under_way < MAX_UNDER_WAY
                 && match attempt.stage {

@@ -83,7 +83,10 @@ impl Gathering {
 }
 
 /// A slot's validator set, unless this node has reason to doubt it.
-fn certifying_set<'a>(known: Knowledge<'a>, slot: Slot) -> Result<&'a Arc<Epoch>, Reply> {
+pub(crate) fn certifying_set<'a>(
+    known: Knowledge<'a>,
+    slot: Slot,
+) -> Result<&'a Arc<Epoch>, Reply> {
     let members = known.members();
     match members.epoch_of(slot) {
         _ if members.is_in_unknown_set(slot) => Err(Reply::Retry(Reason::LacksSet)),

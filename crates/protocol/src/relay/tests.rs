@@ -10,7 +10,8 @@ fn pages_sent(spare_rate: f64, backlog: usize) -> Vec<usize> {
     let members = Membership::new(START, &config, epoch(validators(0..4)), SLOT);
     let link = |peer| Link { peer, is_live: true, is_contact: true, rtt: None, backlog };
     let all = Vec::from_iter((1..4).map(PeerId).map(link));
-    let (links, mut relay) = (Links { all, spare_rate, ..Links::default() }, Relay::new(4, Precedence::ByTurns));
+    let (links, mut relay) =
+        (Links { all, spare_rate, ..Links::default() }, Relay::new(4, Precedence::ByTurns));
     let mut sent = vec![0; 3];
     for step in 0..400 {
         let node = Node { now: START + ms(25 * step), config: &config, members: &members };

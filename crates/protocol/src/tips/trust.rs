@@ -287,7 +287,11 @@ fn name_proposers(cx: &mut Cx, jury: &Jury) {
         for position in BTreeSet::from_iter(named) {
             let key = epoch.roster().validators().get(position as usize).map(|it| it.key);
             let names_it = |voice: &Voice| {
-                voice.turns.iter().find(is_of_slot).is_some_and(|it| it.positions.contains(position))
+                voice
+                    .turns
+                    .iter()
+                    .find(is_of_slot)
+                    .is_some_and(|it| it.positions.contains(position))
             };
             if let Some(key) = key.filter(|key| !known.contains(key))
                 && jury.tells(members, names_it)

@@ -388,14 +388,17 @@ fn a_follower_gets_a_header_that_one_upstream_omits_from_the_other() {
 }
 
 #[test]
-#[should_panic(expected = "it says to ask again")]
-fn known_issue_upstream_down_a_follower_gives_an_unnamed_header_that_its_other_upstreams_list() {
+fn with_an_upstream_down_a_follower_gives_an_unnamed_header_once_it_has_the_certificate() {
     let mut tree = Tree::new(without_schedule(4));
     tree.net.stop(3);
     let root = named_and_published(&mut tree.net, 0..3);
     tree.net.advance(10);
     let node = tree.follow(&[0, 1, 2, 3]);
-    assert!(tree.header(node, root) == Ok(Some(1)), "it says to ask again");
+    let (now, Follower { custody, members, .. }) = (tree.net.now, &mut tree.followers[0]);
+    let [header] = custody.unjudged_copies(now, members)[..] else { panic!("it has no doubt") };
+    custody.handle(now, members, crate::Input::Certified(Box::new(header)));
+    assert_eq!(custody.unjudged_copies(now, members), []);
+    assert_eq!(tree.header(node, root), Ok(Some(1)));
 }
 
 #[test]
