@@ -12,4 +12,6 @@
 
 **What it cost.** Greedy followers can take up to half of a capped validator's 21 kB a second.
 
-**What is left.** The case on bulletins still fails where its ten nodes share three busy cores, with a share of a quarter or of a half. On eleven cores it passes, and there the follower stayed ready without the fix too. So only the case on tips shows the fix.
+**The second cause.** The case on bulletins still failed on three busy cores. The author's share carries about 2.6 kB a second, and one copy of its log needs about 2.2, by arithmetic. It shared that evenly among up to four validators, so none had a whole log. Followers then moved to other validators, which began the log again.
+
+**The second fix.** Validators get a log in the order of their requests. A follower keeps the source that is bringing it the most, and moves only the other. On three cores the followers were unready in 38 of 56 samples before, and in none after. Tests: `a_scarce_upload_keeps_one_copy_…`, `a_follower_keeps_the_source_…`.

@@ -1,4 +1,4 @@
-# N-hist20: trains never end among a few nodes with a low ceiling (open)
+# N-hist20: trains never end among a few nodes with a low ceiling
 
 **Who found it.** A tester, beside [N-reach8](bug-N-reach8-joiners-trains-passed-a-ceiling.md).
 
@@ -7,6 +7,8 @@ Before the fix of [N-hist15](bug-N-hist15-trains-could-not-raise-an-estimate.md)
 
 **The cause.** No train that the peers allow can fill the uplink, so its estimate stays a guess of 100 Mbps. A guess is probed as soon as the last probe is paid for, and that is priced at the guess.
 
-**The fix.** None was tried. To price such a train at its own rate would make those probes rare. That also changes when every other node with a guess probes again.
+**The fix.** From the third probe on, a train that its helpers' ceilings have held back, and that has left a guess, is priced at its own rate. Nodes whose peers have no ceiling probe as before.
 
-**Test.** `known_issue_n_hist20_…`, in `swarm/tests/pace.rs`.
+**What it cost.** Such a node notices a peer without a ceiling up to a few minutes later.
+
+**Test.** `idle_nodes_with_a_low_ceiling_…`, in `router/tests/rates.rs`.

@@ -10,10 +10,10 @@ from rig import block, happens, require, until
 
 @pytest.mark.bug("W463")
 @pytest.mark.seconds(20)
-@pytest.mark.parametrize("flags", [[], ["--bls"]], ids=["receipts", "aggregates"])
-def test_a_follower_lists_past_slots_while_an_upstream_is_down(network, trigger, flags):
+@pytest.mark.parametrize("bls", [False, True], ids=["receipts", "aggregates"])
+def test_a_follower_lists_past_slots_while_an_upstream_is_down(network, trigger, bls):
     """Its chain has named none of their proposers."""
-    net = network(4, "--told-slots", "--told-proposers", "--slot-ms", 500, *flags)
+    net = network(4, "--told-slots", "--told-proposers", "--slot-ms", 500, bls=bls)
     follower, roots = net.add_follower(net[:2]), {}
     net.start()
     for slot in range(1, 5):
