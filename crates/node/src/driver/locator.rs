@@ -192,6 +192,7 @@ impl Driver {
                 self.transport.records.replace(&records);
                 self.offer_paths();
             }
+            Output::PublishDescendants(records) => self.transport.records.descendants = records,
             Output::Save(records) => {
                 self.addresses.set_proven(&records, &mut self.transport);
                 self.store().note_addresses(records);

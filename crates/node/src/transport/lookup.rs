@@ -17,14 +17,18 @@ pub const ANSWERED: u32 = 5;
 
 const SUFFIX: &str = ".record";
 
-/// The records that may be passed on, encoded.
+/// The records that may be passed on.
 #[derive(Default)]
-pub struct Records(BTreeMap<PublicKey, Bytes>);
+pub struct Records {
+    proven: BTreeMap<PublicKey, AddressRecord>,
+    /// Those that followers have passed up. A key may have several.
+    pub descendants: Vec<AddressRecord>,
+}
 
 impl Records {
     pub fn replace(&mut self, records: &[KnownRecord]) {
         let records = records.iter().filter(|it| it.may_pass_on()).map(|it| &it.record);
-        self.0 = records.map(|record| (record.key(), record.encoded().into())).collect();
+        self.proven = records.map(|record| (record.key(), record.clone())).collect();
     }
 
     /// The answer to a finished handshake, if that has asked a question. It is empty if there is no such record.
@@ -32,7 +36,8 @@ impl Records {
         let data =
             connection.crypto_session().handshake_data()?.downcast::<HandshakeData>().ok()?;
         let key = subject_of(&data.server_name?)?;
-        Some(self.0.get(&key).cloned().unwrap_or_default())
+        let all = self.descendants.iter().filter(|it| it.key() == key).chain(self.proven.get(&key));
+        Some(all.max_by_key(|it| it.sequence()).map(|it| it.encoded().into()).unwrap_or_default())
     }
 }
 

@@ -83,6 +83,8 @@ pub enum Output {
     /// These are now all the records. Give those that [may be passed on](KnownRecord::may_pass_on) to strangers who
     /// look them up.
     Publish(Vec<KnownRecord>),
+    /// These are now all the records that followers have passed up. Give them to those who look them up, and dial none.
+    PublishDescendants(Vec<AddressRecord>),
     /// Keep these for the next process: the records of the keys that it may dial, and its own.
     Save(Vec<KnownRecord>),
 }
@@ -144,6 +146,8 @@ pub struct Directory {
     neighbours: BTreeMap<PeerId, Neighbour>,
     /// What the disk has been given. Followers come and go, and must cause no writes.
     saved: Vec<KnownRecord>,
+    /// True if the driver has records that followers have passed up.
+    has_descendants: bool,
     events: AddressEvents,
     actions: VecDeque<Action>,
 }
@@ -202,6 +206,7 @@ impl Directory {
             searches: Searches::new(&config.seed),
             neighbours: BTreeMap::new(),
             saved: Vec::new(),
+            has_descendants: false,
             events: AddressEvents::default(),
             actions: VecDeque::new(),
             config,
@@ -269,7 +274,12 @@ impl Directory {
         is_active: impl FnOnce() -> bool,
     ) {
         match report {
-            Report::LinkDown(peer) => _ = self.neighbours.remove(peer),
+            Report::LinkDown(peer) => {
+                let gone = self.neighbours.remove(peer);
+                if gone.is_some_and(|it| it.descendants.records().count() > 0) {
+                    self.book.touch();
+                }
+            }
             Report::Tick(links) => self.tick(now, members, links, is_active()),
             Report::Message(peer, message) => {
                 if let Control::Addresses { message } = &**message {
@@ -467,18 +477,6 @@ impl Directory {
         }
     }
 
-    /// The newest record of each key, for lookups. A relay vouches for the addresses of those that it has passed up.
-    fn published(&self) -> Vec<KnownRecord> {
-        let mut all =
-            BTreeMap::from_iter(self.book.records().map(|it| (it.record.key(), it.clone())));
-        for record in self.children().flat_map(|it| it.descendants.records()) {
-            if all.get(&record.key()).is_none_or(|it| it.record.sequence() < record.sequence()) {
-                all.insert(record.key(), KnownRecord { record: record.clone(), proven: u8::MAX });
-            }
-        }
-        all.into_values().collect()
-    }
-
     fn tell(&mut self, now: Time, peer: PeerId) {
         let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
         for message in neighbour.take_news(now, self.own.shown(), &self.book) {
@@ -520,7 +518,13 @@ impl Directory {
         if !(self.book.take_change(now) | self.own.take_change()) {
             return;
         }
-        self.actions.push_back(Action::Driver(Output::Publish(self.published())));
+        self.actions
+            .push_back(Action::Driver(Output::Publish(self.book.records().cloned().collect())));
+        let below =
+            Vec::from_iter(self.children().flat_map(|it| it.descendants.records().cloned()));
+        if std::mem::replace(&mut self.has_descendants, !below.is_empty()) || !below.is_empty() {
+            self.actions.push_back(Action::Driver(Output::PublishDescendants(below)));
+        }
         let needed = self.book.records().filter(|it| self.is_welcome(members, &it.record.key()));
         let own = self.own.newest().cloned().map(KnownRecord::new);
         let records = Vec::from_iter(needed.cloned().chain(own));

@@ -463,8 +463,9 @@ fn followers_records_climb_to_a_validator_which_gives_them_out_and_probes_none()
     forged.advertisement.sequence = 2;
     [forged, record(MOVER, 1, &[at(5, 5)])].iter().for_each(|it| rig.hear_record(liar, it));
     rig.pass(ms(5000));
-    let [Output::Publish(published)] = &rig.outputs[..] else { panic!("{:?}", rig.outputs) };
-    let given = Vec::from_iter(published.iter().filter(|it| it.may_pass_on()).map(|it| &it.record));
-    assert!(records.iter().all(|it| given.contains(&it)));
+    let [Output::Publish(_), Output::PublishDescendants(given)] = &rig.outputs[..] else {
+        panic!("{:?}", rig.outputs)
+    };
+    assert!(records.iter().all(|it| given.contains(it)));
     assert_eq!((given.len(), &rig.bans[..]), (2 + MAX_DESCENDANTS, &[liar][..]));
 }
