@@ -8,6 +8,6 @@
 
 **Fix.** A reader goes on waiting if the node keeps the block, and every live link vouches for its header.
 
-**Tests.** Its script, and `a_reader_waits_for_an_unnamed_block_that_its_follower_holds`.
+**Tests.** Its script, and `a_reader_gets_an_unnamed_block_while_an_upstream_of_its_follower_is_down`.
 
 **Cost.** Such a reader waits until the upstream returns, the chain names the proposer, or its own timeout ends.

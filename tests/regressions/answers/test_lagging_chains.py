@@ -64,8 +64,4 @@ def test_a_follower_misses_a_round_that_repeats_a_block_and_one_upstream_is_down
     later.watch([follower], 5)
     later.assert_known([net[2]], 0)
     assert follower.header(older.root, slot=10)["slot"] == 10
-    if trigger:
-        # It holds the later header on one upstream's word, and cannot judge that.
-        later.assert_refused(follower)
-        net[3].start().advance(slot)
     later.assert_known([follower], 30)

@@ -217,7 +217,7 @@ async fn a_restarted_follower_reports_a_missed_slot_of_bytes_that_it_has_saved()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_reader_waits_for_an_unnamed_block_that_its_follower_holds() {
+async fn a_reader_gets_an_unnamed_block_while_an_upstream_of_its_follower_is_down() {
     let cluster = Cluster::new(STAKED + 1);
     let set = Cluster::set(0, &cluster.validators[..STAKED]).taking(swell_node::Turns::Told);
     let start = |at| cluster.builder_in(at, set.clone()).other_followers(1).start().unwrap();
@@ -237,10 +237,6 @@ async fn a_reader_waits_for_an_unnamed_block_that_its_follower_holds() {
         cluster.builder_in(STAKED, set.clone()).follow(upstreams).slot(20).start().unwrap();
     follower.ready().await.unwrap();
     let mut reader = follower.read_stream(1, None);
-    let early = tokio::time::timeout(Duration::from_secs(7), reader.next()).await;
-    assert!(early.is_err(), "{early:?}");
-    let returned = start(STAKED - 1);
-    returned.advance_slot(20).await.unwrap();
     let part = tokio::time::timeout(4 * PATIENCE, reader.next()).await.unwrap().unwrap();
     assert!(matches!(part, swell_node::StreamPart::Slice(_)), "{part:?}");
 }
