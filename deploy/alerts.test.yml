@@ -28,10 +28,8 @@ tests:
       - { series: 'swell_blocks_total{instance="sick",event="published"}', values: 0+1x40 }
       - { series: 'swell_blocks_total{instance="well",event="dispersed"}', values: 0+1x40 }
       - { series: 'swell_blocks_total{instance="sick",event="dispersed"}', values: 0+1x35 35+1x4 }
-      - { series: 'swell_blocks_total{instance="sick",event="uncertifiable"}', values: 0+0x40 }
-      - { series: 'swell_blocks_total{instance="sole",event="published"}', values: 0+1x40 }
-      - { series: 'swell_blocks_total{instance="sole",event="dispersed"}', values: 0+0x40 }
-      - { series: 'swell_blocks_total{instance="sole",event="uncertifiable"}', values: 0+1x40 }
+      - { series: 'swell_blocks_total{instance="sick",event="undispersed"}', values: 0+0x35 1+0x4 }
+      - { series: 'swell_blocks_total{instance="well",event="undispersed"}', values: 0+0x40 }
       - { series: 'swell_blocks_total{instance="well",event="invalid"}', values: 0+0x40 }
       - { series: 'swell_blocks_total{instance="sick",event="invalid"}', values: 0+1x40 }
       - { series: 'swell_delivery_seconds_count{instance="well"}', values: 0+10x40 }

@@ -85,11 +85,7 @@ groups:
           description: The chain should keep its blocks to swell_advised_block_bytes.
 
       - alert: SwellOwnBlockNotDispersed
-        expr: >-
-          increase(swell_blocks_total{event="published"}[10m])
-          - ignoring (event) increase(swell_blocks_total{event="dispersed"}[10m]) > 0.5
-          unless ignoring (event) increase(swell_blocks_total{event="uncertifiable"}[10m]) > 0
-        for: 1m
+        expr: increase(swell_blocks_total{event="undispersed"}[10m]) > 0.5
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} published a block that too few validators took"

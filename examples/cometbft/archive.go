@@ -40,6 +40,11 @@ func (a archive) keep(root swell.Root, payload []byte) error {
 	return writeWhole(a.path(root)+".sum", checksum(root, payload))
 }
 
+// remove deletes a payload if it can. One that stays costs only its room.
+func (a archive) remove(root swell.Root) {
+	_, _ = os.Remove(a.path(root)), os.Remove(a.path(root)+".sum")
+}
+
 // read gives the file of a root, and says whether it is known to be as it was written.
 func (a archive) read(root swell.Root) (payload []byte, isSound bool, err error) {
 	if payload, err = os.ReadFile(a.path(root)); err != nil {

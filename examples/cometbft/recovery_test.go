@@ -139,3 +139,50 @@ func TestASupplyThatIsRefusedHoldsUpNoLaterEvent(t *testing.T) {
 		t.Fatal("it went on until", err)
 	}
 }
+
+func TestANodeThatRestartsInAHaltIsToldItsSetsAndRoundAgain(t *testing.T) {
+	var sets, calls atomic.Int32
+	ctx, cancel := context.WithTimeout(t.Context(), 6*patience)
+	defer cancel()
+	side := beside(t, func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.URL.Path == "/v1/epochs":
+			sets.Add(1)
+		case r.URL.Path == "/v1/events":
+			fmt.Fprint(w, "data: {\"type\":\"lagged\"}\nid: b-0\n\n")
+			w.(http.Flusher).Flush()
+			<-r.Context().Done()
+		case strings.HasPrefix(r.URL.Path, "/v1/slots/5002") && calls.Add(1) == 4:
+			cancel()
+		}
+	})
+	side.onRound(ctx, types.EventDataNewRound{Height: 5, Round: 2})
+	side.serveArchive(ctx)
+	if sets.Load() != 2 || calls.Load() != 4 {
+		t.Fatal("it got", sets.Load(), "sets, and", calls.Load(), "calls about the round")
+	}
+}
+
+func TestAPayloadThatHasAVoteOutlastsEverySwellDiskAndAnUndecidedOneIsDeleted(t *testing.T) {
+	var supplies atomic.Int32
+	side := beside(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPost {
+			http.Error(w, `{"error":"missing"}`, http.StatusNotFound)
+		} else if strings.HasPrefix(r.URL.Path, "/v1/blocks") {
+			fmt.Fprintf(w, `{"root":"%s"}`, swell.Root{byte(supplies.Add(1))})
+		}
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
+	defer cancel()
+	for _, payload := range []string{"undecided", "decided"} {
+		if err := side.secure(ctx, 5, []byte(payload)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got, err := side.settle(ctx, 5, reference{5001, swell.Root{2}}.tx()); string(got) != "decided" {
+		t.Fatal("it has lost the payload: ", err)
+	}
+	if _, _, err := side.archive.read(swell.Root{1}); err == nil {
+		t.Fatal("it keeps the other payload")
+	}
+}

@@ -63,6 +63,12 @@ type genesisState struct {
 	RetainedHeights uint64
 }
 
+// A namedRound is a slot, and its proposer's Swell key.
+type namedRound struct {
+	slot     uint64
+	proposer string
+}
+
 // sidecar is the carrier that uses a Swell node.
 type sidecar struct {
 	node    *swell.Client
@@ -81,6 +87,11 @@ type sidecar struct {
 	// givenEpoch is the last epoch whose set Swell is known to have. The roster has that of epoch 0.
 	givenEpoch uint64
 	giving     sync.Mutex
+	// lastRound is the last round that has begun, unless a later height has since been decided. It is told under telling.
+	lastRound *namedRound
+	telling   sync.Mutex
+	// undecided has the roots that this process has archived for votes, since it last settled a block.
+	undecided []swell.Root
 }
 
 // begin gives Swell the validator sets of the retained slots and of the next epoch, and begins a slot. Each names
@@ -109,6 +120,23 @@ func (s *sidecar) begin(ctx context.Context, slot uint64) error {
 	return errors.Join(failure, s.node.AdvanceSlotIn(ctx, slot, slot-slot%slotsPerEpoch))
 }
 
+// tellRound tells Swell of a new round, or of the last one again if that is nil.
+func (s *sidecar) tellRound(ctx context.Context, round *namedRound) bool {
+	s.telling.Lock()
+	defer s.telling.Unlock()
+	if s.lastRound = cmp.Or(round, s.lastRound); s.lastRound == nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	slot := s.lastRound.slot
+	err := errors.Join(s.begin(ctx, slot), s.node.SetProposer(ctx, slot, s.lastRound.proposer))
+	if err != nil {
+		log.Printf("slot %d: Swell was not told: %v", slot, err)
+	}
+	return err == nil
+}
+
 // forgetGiven has the next begin give every set again.
 func (s *sidecar) forgetGiven() {
 	s.giving.Lock()
@@ -122,13 +150,9 @@ func (s *sidecar) onRound(ctx context.Context, round types.EventDataNewRound) {
 		return
 	}
 	s.round.Store(round.Round)
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
 	slot := uint64(round.Height)*roundsPerHeight + uint64(round.Round)
 	proposer := round.Proposer.Address.String()
-	if err := errors.Join(s.begin(ctx, slot), s.node.SetProposer(ctx, slot, s.genesis.Keys[proposer])); err != nil {
-		log.Printf("slot %d: Swell was not told: %v", slot, err)
-	} else if proposer == s.me {
+	if s.tellRound(ctx, &namedRound{slot, s.genesis.Keys[proposer]}) && proposer == s.me {
 		select {
 		case <-s.turn:
 		default:
@@ -188,11 +212,16 @@ func (s *sidecar) await(ctx context.Context, height int64, tx []byte) ([]byte, e
 
 // secure has Swell sync a payload, and retain it from this height on. A get promises neither: the
 // payload may be only in memory, or its proposer may have published it a hundred heights ago.
+// It goes into the archive too, which outlasts the loss of every Swell disk.
 func (s *sidecar) secure(ctx context.Context, height int64, payload []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	_, err := s.node.SupplyIn(ctx, uint64(height)*roundsPerHeight, payload)
-	return err
+	root, err := s.node.SupplyIn(ctx, uint64(height)*roundsPerHeight, payload)
+	if err != nil {
+		return err
+	}
+	s.undecided = append(s.undecided, root)
+	return s.archive.keep(root, payload)
 }
 
 func (s *sidecar) settle(ctx context.Context, height int64, tx []byte) ([]byte, error) {
@@ -200,6 +229,13 @@ func (s *sidecar) settle(ctx context.Context, height int64, tx []byte) ([]byte, 
 	if err != nil {
 		return nil, err
 	}
+	// A payload names its height, so the others of this one can never be decided.
+	for _, root := range s.undecided {
+		if root != ref.root {
+			s.archive.remove(root)
+		}
+	}
+	s.undecided = nil
 	// CometBFT replays blocks that this validator has executed before, and that nobody else may have.
 	if payload, isSound, _ := s.archive.read(ref.root); isSound {
 		return payload, nil
@@ -210,7 +246,10 @@ func (s *sidecar) settle(ctx context.Context, height int64, tx []byte) ([]byte, 
 		if isBehind {
 			s.catchUp(ctx, height)
 		}
-		payload, err := s.node.Get(ctx, ref.root, ref.slot, patience)
+		// The client repeats "ask again" for ever, and a node on a new disk says that until it is told a slot.
+		soon, cancel := context.WithTimeout(ctx, 2*patience)
+		payload, err := s.node.Get(soon, ref.root, ref.slot, patience)
+		cancel()
 		if err == nil {
 			err = s.archive.keep(ref.root, payload)
 		}
@@ -224,9 +263,12 @@ func (s *sidecar) settle(ctx context.Context, height int64, tx []byte) ([]byte, 
 
 // catchUp is for a validator that sees no rounds. A decided block shows that its height has begun.
 func (s *sidecar) catchUp(ctx context.Context, height int64) {
+	s.telling.Lock()
+	s.lastRound = nil
 	if err := s.begin(ctx, uint64(height)*roundsPerHeight); err != nil {
 		log.Printf("height %d: Swell was not told: %v", height, err)
 	}
+	s.telling.Unlock()
 	for s.hintedAt = max(s.hintedAt, height); s.hintedAt < height+lookahead; s.hintedAt++ {
 		go s.fetchAhead(ctx, s.hintedAt+1)
 	}
@@ -255,8 +297,9 @@ func (s *sidecar) fetchAhead(ctx context.Context, height int64) {
 func (s *sidecar) serveArchive(ctx context.Context) error {
 	return s.node.Follow(ctx, func(event swell.Event) {
 		if event.Type == "lagged" {
-			// The node may have restarted, with another disk.
+			// The node may have restarted, with another disk. No new round comes while the chain stands still.
 			s.forgetGiven()
+			go s.tellRound(ctx, nil)
 		}
 		if event.Type != "wanted" {
 			return

@@ -24,6 +24,11 @@ pub fn read(epochs: &Epochs, first_slot: Slot) -> Found {
     }
 }
 
+/// True if the file of this set only stands for it.
+pub fn is_gap(epochs: &Epochs, first_slot: Slot) -> bool {
+    matches!(epochs.get(first_slot), Kept::Intact(bytes) if bytes == COMPUTED)
+}
+
 /// Where the disk's sets begin, and what it knows of those that it lacks.
 #[derive(Default)]
 pub struct Listing {

@@ -2,7 +2,8 @@
 //!
 //! Every value of every label is there from the start, so that the first event counts as an increase.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
+use std::time::{Duration, Instant};
 
 use prometheus::core::Collector;
 use prometheus::{
@@ -12,7 +13,7 @@ use prometheus::{
 use serde::Serialize;
 use swell_protocol::wire::VERSIONS;
 use swell_protocol::{
-    BYTES_PER_MBIT, BlockId, Calendar, Certificate, Confidence, Event as News, Slot, Swarm,
+    BYTES_PER_MBIT, BlockId, Calendar, Certificate, Confidence, Epoch, Event as News, Slot,
 };
 use swell_store::FORMAT_VERSION;
 
@@ -22,8 +23,10 @@ use crate::status::{Counts, ItemsStatus, Status};
 const DELIVERY_BUCKETS_S: [f64; 14] =
     [0.1, 0.25, 0.5, 0.75, 1.0, 1.25, 1.5, 1.75, 2.0, 2.5, 3.0, 4.0, 6.0, 12.0];
 
+/// A block that has no certificate after this long counts as undispersed. One is promised within 5 s.
+const DISPERSAL: Duration = Duration::from_secs(10);
 const BLOCK_EVENTS: [&str; 7] =
-    ["announced", "available", "invalid", "missing", "published", "dispersed", "uncertifiable"];
+    ["announced", "available", "invalid", "missing", "published", "dispersed", "undispersed"];
 
 /// So many blocks of each kind are remembered: more than can be published again, or be on their way at once.
 const MAX_REMEMBERED: usize = 1024;
@@ -40,6 +43,10 @@ pub struct Metrics {
     awaited: BTreeSet<BlockId>,
     /// This node's blocks that have been counted as dispersed. Each publish of the same bytes reports that again.
     dispersed: BTreeSet<BlockId>,
+    /// The same for those that have been counted as published.
+    published: BTreeSet<BlockId>,
+    /// Those of the last [`DISPERSAL`] that can have a certificate, each with the time of its publish.
+    recent: VecDeque<(Instant, BlockId)>,
 }
 
 impl Metrics {
@@ -54,14 +61,35 @@ impl Metrics {
             calendar,
             awaited: BTreeSet::new(),
             dispersed: BTreeSet::new(),
+            published: BTreeSet::new(),
+            recent: VecDeque::new(),
         }
     }
 
-    /// Counts something that happened during `slot`.
-    pub fn observe(&mut self, slot: Slot, news: &News, part: impl Fn(Slot) -> Part) {
+    /// Counts a block that this node has signed in this set.
+    pub fn on_publish(&mut self, now: Instant, block: BlockId, epoch: &Epoch) {
+        if remember(&mut self.published, block) {
+            self.blocks.with_label_values(&["published"]).inc();
+            if epoch.find(&block.proposer).is_none_or(|me| Certificate::is_obtainable(epoch, me)) {
+                self.recent.push_back((now, block));
+            }
+        }
+    }
+
+    /// Counts the blocks whose certificates are overdue.
+    pub fn sweep(&mut self, now: Instant) {
+        while let Some((_, block)) = self.recent.pop_front_if(|(at, _)| now - *at >= DISPERSAL) {
+            if !self.dispersed.contains(&block) {
+                self.blocks.with_label_values(&["undispersed"]).inc();
+            }
+        }
+    }
+
+    /// Counts something that happened during `slot`. A validator of other sets only `is_outside` a slot.
+    pub fn observe(&mut self, slot: Slot, news: &News, is_outside: impl Fn(Slot) -> bool) {
         // A block that was announced later, or to an outsider, was fetched and not delivered. Its time means nothing.
         let is_live = |block: &BlockId| {
-            block.slot >= *self.calendar.live(slot).start() && part(block.slot) != Part::Outsider
+            block.slot >= *self.calendar.live(slot).start() && !is_outside(block.slot)
         };
         let event = match news {
             News::Announced(header, _) => {
@@ -70,12 +98,7 @@ impl Metrics {
                 }
                 "announced"
             }
-            News::Available(block, timing) if timing.verdict.is_zero() => {
-                if part(block.slot) == Part::Dominant {
-                    self.blocks.with_label_values(&["uncertifiable"]).inc();
-                }
-                "published"
-            }
+            News::Available(_, timing) if timing.verdict.is_zero() => return,
             News::Available(block, timing) => {
                 if self.awaited.remove(block) || is_live(block) {
                     self.delivery_seconds.observe(timing.verdict.as_secs_f64());
@@ -121,28 +144,6 @@ impl Metrics {
         #[cfg(target_os = "linux")]
         add(Box::new(prometheus::process_collector::ProcessCollector::for_self()));
         TextEncoder::new().encode_to_string(&registry.gather()).expect(WELL_FORMED)
-    }
-}
-
-/// What a node is to the validator set of a slot.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Part {
-    /// A validator of other sets only, which gets no block unasked.
-    Outsider,
-    /// A follower, or a validator whose blocks can be certified.
-    Receiver,
-    /// A validator whose peers have too little stake for that.
-    Dominant,
-}
-
-impl Part {
-    pub fn of(swarm: &Swarm, slot: Slot) -> Self {
-        let epoch = swarm.live().members().epoch_of(slot).filter(|_| !swarm.is_follower());
-        match epoch.map(|it| (it, it.find(&swarm.key()))) {
-            Some((_, None)) => Self::Outsider,
-            Some((epoch, Some(me))) if !Certificate::is_obtainable(epoch, me) => Self::Dominant,
-            _ => Self::Receiver,
-        }
     }
 }
 
@@ -306,7 +307,7 @@ mod tests {
             metrics.observe(
                 0,
                 &News::Verdict(swell_codec::Root::from_bytes([0; 32]), is_valid),
-                |_| Part::Receiver,
+                |_| false,
             );
         }
         assert_eq!(metrics.blocks.with_label_values(&["invalid"]).get(), 1);

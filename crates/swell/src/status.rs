@@ -67,8 +67,8 @@ fn await_ready(client: &Client, patience: Duration) -> Result<Status> {
 }
 
 /// A restarted node whose spare has taken over stands by, and will not become ready.
-fn is_sound_spare(Status { signing, .. }: &Status) -> bool {
-    signing.hears_active && signing.guard_fault.is_none()
+fn is_sound_spare(Status { signing, swarm, .. }: &Status) -> bool {
+    signing.hears_active && signing.guard_fault.is_none() && !swarm.custody.draining
 }
 
 /// Why a node is not ready. One of an earlier release does not say.

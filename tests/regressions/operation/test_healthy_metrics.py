@@ -27,10 +27,17 @@ def test_a_get_at_a_joiner_is_no_late_delivery(network, trigger):
 
 
 @pytest.mark.bug("O511")
-@pytest.mark.parametrize("stakes", [[1], [7, 1, 1, 1]])
-def test_a_block_that_can_have_no_certificate_is_counted_apart(network, trigger, stakes):
-    stakes = stakes if trigger else [1] * 4
+@pytest.mark.parametrize(("stakes", "overdue"), [([1], 0), ([7, 1, 1, 1], 0), ([1] * 4, 1)])
+def test_only_a_certificate_that_is_possible_and_overdue_counts(network, stakes, overdue):
     net = network(len(stakes), "--slot-ms", 500, stakes=stakes, schedule=[0]).up()
-    require(net[0].offer(net.next_turn(net[0]), block()), "it does not publish")
-    assert happens(lambda: count(net[0], "uncertifiable" if trigger else "dispersed") == 1, 5)
-    assert count(net[0], "published") == 1 and count(net[0], "uncertifiable") == trigger
+    net[0].publish(net.next_turn(net[0]), block(), wait="dispersed" if overdue else None)
+    slot = net.next_turn(net[0])
+    for node in net[1:]:
+        node.pause()
+    require(net[0].offer(slot, block()), "it does not publish")
+    assert count(net[0], "undispersed") == 0
+    time.sleep(12)
+    assert happens(lambda: count(net[0], "undispersed") == overdue, 5)
+    assert count(net[0], "published") == 2
+    for node in net[1:]:
+        node.resume()

@@ -106,3 +106,16 @@ def test_either_of_two_spares_can_be_promoted(network, trigger):
     done = chosen.swell("promote")
     assert done.returncode == 0, done.stdout
     assert signs_soon(chosen, 40)
+
+
+@pytest.mark.bug("C513")
+@pytest.mark.parametrize("guard", ["peers", at_night("etcd")])
+def test_a_spare_that_was_left_draining_does_not_stop_its_key(network, trigger, guard):
+    net = begin(network(4, "--slot-ms", 500, "--schedule", 0), guard)
+    node, spare = net[0], add_spare(net[0], advertises=True)
+    if trigger:
+        spare.swell("drain", "--timeout", 2)
+    assert spare.swell("status", "--wait-ready", 3).returncode == trigger
+    assert ("draining" in spare.swell("doctor").stdout) == trigger
+    node.restart()
+    assert signs_soon(node if trigger else spare, 30)

@@ -181,7 +181,9 @@ impl Builder {
             cut_check,
             refusal: None,
         };
-        driver.fault_of_sets().inspect(|fault| tracing::warn!("{fault}"));
+        if !driver.sets.lacks_only_gaps(driver.store()) {
+            driver.fault_of_sets().inspect(|fault| tracing::warn!("{fault}"));
+        }
         let (alive, running) = watch::channel(());
         let (refused, refusal) = std::sync::mpsc::channel();
         let node = Node(Arc::new(Shared {

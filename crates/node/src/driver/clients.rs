@@ -105,12 +105,17 @@ impl Clients {
     /// Forgets the clients that have given up.
     pub fn sweep(&mut self) {
         self.certificates.sweep();
+        #[cfg(feature = "metrics")]
+        self.metrics.sweep(std::time::Instant::now());
     }
 
     /// Passes on something that has just happened.
     pub fn tell(&mut self, swarm: &Swarm, news: News) {
         #[cfg(feature = "metrics")]
-        self.metrics.observe(swarm.slot(), &news, |slot| crate::metrics::Part::of(swarm, slot));
+        self.metrics.observe(swarm.slot(), &news, |slot| {
+            let epoch = swarm.live().members().epoch_of(slot);
+            !swarm.is_follower() && epoch.is_some_and(|it| it.find(&swarm.key()).is_none())
+        });
         match &news {
             News::Dispersed(certificate) => {
                 self.certificates.answer(&certificate.header.id(), certificate);

@@ -122,6 +122,8 @@ impl Driver {
         if let Some(hint) = hint.into_input(slot, block.root) {
             self.handle(hint);
         }
+        #[cfg(feature = "metrics")]
+        self.clients.metrics.on_publish(self.now.real, block, &epoch);
         self.handle(live::Input::Publish(slot, encoded));
         self.disk.mend_guard();
         Ok(Publication {

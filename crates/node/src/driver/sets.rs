@@ -480,6 +480,14 @@ impl Sets {
             || (self.terms.follower.is_none() && self.begun_by(slot).is_some_and(is_deleted))
     }
 
+    /// True if the sets that the disk lacks are all such as the chain gives again after each start.
+    pub fn lacks_only_gaps(&self, store: &Store) -> bool {
+        let mut lacking = self.sequence.iter().filter(|it| *it.1 != State::Sound).peekable();
+        self.unlisted.is_none()
+            && lacking.peek().is_some()
+            && lacking.all(|it| crate::kept_sets::is_gap(store.epochs(), *it.0))
+    }
+
     /// What to tell the operator during `now`, which may be a guess.
     fn fault(&self, book: &AddressBook, now: Slot, is_guess: bool) -> Option<String> {
         let unread = |cause: &str| {

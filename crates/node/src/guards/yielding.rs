@@ -25,6 +25,8 @@ pub struct Yielding {
     /// The last slot for which a block or a stream may have left this host. A chain may be waiting for the turn that a guard
     /// file has refused, so the spare must not be kept from that.
     last_sent: Option<Slot>,
+    /// True if a drain has lasted since a standby. One that began later must go on here, where it can end.
+    drains_since_standby: bool,
 }
 
 impl Yielding {
@@ -53,6 +55,11 @@ impl Yielding {
 impl Driver {
     /// Leaves the key to a spare, if that is due.
     pub fn tend_yielding(&mut self) {
+        let (is_draining, is_standby) = (self.swarm().is_draining(), self.swarm().is_standby());
+        let mut yielding = super::locked(&self.guards.yielding);
+        yielding.drains_since_standby =
+            is_draining && (is_standby || yielding.drains_since_standby);
+        drop(yielding);
         let is_unfit = self.swarm().hears_spare() && self.cannot_sign();
         if super::locked(&self.guards.yielding).is_due(self.now.real, is_unfit) {
             tracing::warn!(
@@ -98,6 +105,7 @@ impl Driver {
             _ => false,
         };
         is_stopped
+            || super::locked(&self.guards.yielding).drains_since_standby
             || self.guards.files.is_failing()
             || matches!(self.guards.fault(), Some(GuardFault::Denied(_)))
     }

@@ -346,6 +346,9 @@ fn check_node(findings: &mut Findings, config: &ConfigFile, status: Option<&Stat
         let links = swarm.peers.len() + swarm.upstreams.iter().flat_map(|it| it.rtt_ms).count();
         if swarm.ready {
             findings.ok("node", format!("running and ready, with {links} links"));
+        } else if swarm.standby && swarm.custody.draining {
+            let found = "on standby and draining, so it would publish nothing if it took over";
+            findings.fail("node", found, "replace its disk, or run swell drain --cancel");
         } else if swarm.standby {
             let found = "another node is running with this key, so this one is on standby and signs nothing";
             let fix = "leave it as a hot spare; or else stop one of them";
