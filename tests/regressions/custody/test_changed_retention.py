@@ -13,7 +13,6 @@ from regressions.chains import (
     header_slot,
     listed,
     paced,
-    raises_retention,
     resume,
 )
 from regressions.steps import (
@@ -39,20 +38,22 @@ def renew(node, slot, replaces_disk):
         resume(node.network, slot, [node])
 
 
-@pytest.mark.bug("W153")
-@raises_retention
+@pytest.mark.bug("W153", "W490")
 def test_a_raised_retention_reports_no_expired_block_as_lost(network, trigger):
+    """The nodes meet before the chain tells them its slot."""
     net = network(4, *paced(100)).up()
     root = fill(net, range(1, 141))[1]
     until(lambda: net[0].get(root, slot=1) == "expired", 20, "the block has not expired")
-    resume(net, 140, retained=1000 if trigger else 100)
+    restart(net, retained=1000 if trigger else 100)
+    time.sleep(3)
+    net.advance(140)
+    net.wait_ready()
     time.sleep(20)
     assert not net[0].status()["unobtainable_roots"]
     assert net[0].get(root, slot=1) == "expired"
 
 
 @pytest.mark.bug("W154")
-@raises_retention
 def test_new_disks_call_no_slot_empty_that_expired_before_a_raise(network, trigger):
     net = network(4, *paced(100)).up()
     fill(net, range(1, 151))
@@ -65,7 +66,6 @@ def test_new_disks_call_no_slot_empty_that_expired_before_a_raise(network, trigg
 
 
 @pytest.mark.bug("W167")
-@raises_retention
 def test_nodes_that_raise_it_in_turn_agree_on_empty_slots(network, trigger):
     net = network(4, *told(100, 50)).up()
     for first in range(1, 150, 10):
