@@ -11,6 +11,7 @@ A chain would send the certificates to its peers, and here one process plays all
 """
 
 import argparse
+import copy
 import os
 import sys
 import time
@@ -35,17 +36,20 @@ def connect(folder: Path) -> Swell:
 def add_vertex(node: Swell, slot: int, parents: list[bytes], batch_bytes: int) -> bytes | None:
     """Checks the parents' certificates, publishes a vertex, and returns its own certificate.
 
-    It returns None if the validator used or reserved this slot before a restart.
+    It returns None if the validator cannot sign this slot: it may have done so before a restart.
     """
     for parent in parents:
         if node.verify_certificate(parent)["slot"] != slot - 1:
             raise ValueError("a parent is not of the round before")
     links = b"".join(len(parent).to_bytes(2, "big") + parent for parent in parents)
     vertex = len(parents).to_bytes(2, "big") + links + os.urandom(batch_bytes)
+    # The round goes on without a vertex that is refused for a second.
+    proposer = copy.copy(node)
+    proposer.patience_s = 1
     try:
-        root = node.publish(slot, vertex, dispersed=False)["root"]
+        root = proposer.publish(slot, vertex, dispersed=False)["root"]
     except Refused as refusal:
-        if refusal.error != "already_signed":
+        if refusal.error not in ("already_signed", "catching_up"):
             raise
         return None
     return node.certificate(root, WAIT_MS, two_thirds=True)
