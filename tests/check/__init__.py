@@ -19,17 +19,27 @@ from . import (
 )
 from .history import History
 
-# These assume one set of equal stakes, no liar, and the entries that tests/random adds.
-UNDER_LOAD = {
+CHECKS = {
     check.__name__: check
     for check in (
-        headers.a_held_header_is_never_omitted,
-        headers.lists_name_every_proposer,
-        headers.headers_were_asked_for_and_offered,
+        contents.bytes_match_their_root,
+        contents.parts_match_their_block,
+        contents.chunks_are_proven,
+        contents.good_blocks_are_never_invalid,
+        signatures.one_block_for_a_key_and_slot,
+        custody.confirmed_data_is_served,
+        custody.a_sound_disk_does_not_keep_refusing,
+        answers.a_verdict_never_goes_back,
+        answers.expired_needs_a_named_old_slot,
         answers.abandoned_needs_a_withdrawal_or_another_block,
         answers.a_node_that_has_heard_nobody_denies_nothing,
         answers.refusals_name_their_cause,
+        headers.a_held_header_is_never_omitted,
+        headers.lists_name_every_proposer,
+        headers.headers_were_asked_for_and_offered,
         certificates.certificates_have_a_third_and_verify,
+        liveness.calls_end_in_time,
+        liveness.no_node_aborts,
         recovery.every_key_recovers,
         recovery.confirmed_blocks_outlast_the_faults,
         recovery.confirmed_blocks_come_in_time,
@@ -37,20 +47,6 @@ UNDER_LOAD = {
         feeds.a_cursor_names_one_place,
         feeds.a_cursor_is_refused_only_for_a_cause,
         feeds.the_feed_leaves_no_hole_unsaid,
-    )
-}
-CHECKS = UNDER_LOAD | {
-    check.__name__: check
-    for check in (
-        contents.bytes_match_their_root,
-        contents.chunks_are_proven,
-        contents.good_blocks_are_never_invalid,
-        signatures.one_block_for_a_key_and_slot,
-        custody.confirmed_data_is_served,
-        answers.a_verdict_never_goes_back,
-        answers.expired_needs_a_named_old_slot,
-        liveness.calls_end_in_time,
-        liveness.no_node_aborts,
     )
 }
 

@@ -38,15 +38,21 @@ def a_verdict_never_goes_back(history):
                 yield call, f"this process has answered {first}, and the block is retained"
 
 
+def _has_outlived(history, start, call):
+    """Whether the call's slot has passed the retention of this process, while that ran."""
+    rules, until = history.rules_of(start), min(history.end_of(start), call["end"])
+    return history.highest_slot(rules, until) >= rules.first_slot_without(call["slot"])
+
+
 def expired_needs_a_named_old_slot(history):
+    """A raised retention brings back no slot that has expired under the shorter one."""
     for call in history.answers():
         if "expired" not in (call.get("error"), call["said"].get("verdict")):
             continue
-        rules = history.rules_of(call)
         history.tally["expired"] += 1
         if call["slot"] is None:
             yield call, "the call names no slot"
-        elif history.highest_slot(rules, call["end"]) < rules.first_slot_without(call["slot"]):
+        elif not any(_has_outlived(history, it, call) for it in history.processes(0, call["end"])):
             yield call, "the slot is retained"
 
 
@@ -62,17 +68,20 @@ def abandoned_needs_a_withdrawal_or_another_block(history):
         is_unread = "finished" in stream and history.was_running(stream)
         return stream.get("abandoned", by) < by or is_unread or process_of(stream) in stopped
 
-    for call in history.successes("read_stream"):
+    for call in (it for it in history.answers("read_stream") if it["status"] == 200):
         history.tally[f"readers told {call['said'].get('verdict')}"] += 1
         if call["said"].get("verdict") != "abandoned":
             continue
-        turn = call["query"].get("proposer") or min(history.proposers(call["slot"])), call["slot"]
-        offers = [it for it in history.offers[turn] if it["t"] < call["end"]]
+        # A case that has no `schedule` may stream by programs whose calls are not recorded.
+        offers = history.offers_to(call)
+        if offers is None or not (offers or history.of("schedule")):
+            continue
+        turns = {(history.key_of(it), it["slot"]) for it in offers}
         streams = [it for it in offers if it["route"] == "write_stream"]
         if call["said"]["reason"] == "withdrawn":
             if not any(may_be_withdrawn(it, call["end"]) for it in streams):
                 yield call, "no stream of this turn was withdrawn"
-        elif not streams or len(offers) < 2 or turn not in signed:
+        elif not streams or len(offers) < 2 or not turns & signed:
             yield call, "this turn has no stream and other block"
 
 

@@ -1,16 +1,61 @@
 """A certificate shows that validators with over a third of the stake hold a block."""
 
+from .history import process_of
 
-def certificates(history):
-    """Each one with its call, and with its signers' keys."""
-    keys = history.of("schedule")[0]["keys"]
+
+def _first_slot(validators):
+    return validators.get("first_slot") or 0
+
+
+def _stakes(validators):
+    return tuple((it["key"], it["stake"]) for it in validators.get("validators", []))
+
+
+def _possible_stakes(history, call, slot):
+    """Those of each set by which the call's process may judge this slot: any that a node was given,
+    unless this process had a later one. A reload may withdraw a set."""
+    process = process_of(call)
+    begun = [(entry, it) for entry, it in history.sets if _first_slot(it) <= slot]
+    reloads = [it for it in history.of("reload") if process_of(it) == process]
+    since = max((it["t"] for it in reloads if it["t"] < call["end"]), default=0)
+    own = [
+        _first_slot(it)
+        for entry, it in begun
+        if process_of(entry) == process
+        and since <= entry["t"] <= entry["end"] < call["t"]
+        and entry["kind"] != "reload"
+        and entry.get("status", 204) == 204
+    ]
+    latest = max(own, default=0)
+    return {_stakes(it) for _, it in begun if _first_slot(it) >= latest}
+
+
+def _signers(certificate, stakes):
+    if "receipts" in certificate:
+        return {it["signer"] for it in certificate["receipts"]}
+    bits = int.from_bytes(bytes.fromhex(certificate["aggregate"]["signers"]), "little")
+    return {key for nth, (key, _) in enumerate(stakes) if bits >> nth & 1}
+
+
+def _made(history):
     for call in history.successes("publish", "write_stream", "certificate"):
         certificate = call["said"].get("certificate") or call["said"]
-        if "receipts" in certificate:
-            yield call, certificate, {it["signer"] for it in certificate["receipts"]}
-        elif "aggregate" in certificate:
-            bits = int.from_bytes(bytes.fromhex(certificate["aggregate"]["signers"]), "little")
-            yield call, certificate, {key for nth, key in enumerate(keys) if bits >> nth & 1}
+        if "receipts" in certificate or "aggregate" in certificate:
+            yield call, certificate
+
+
+def certificates(history):
+    """Each one with its call, and with the keys that have surely signed it."""
+    for call, certificate in _made(history):
+        sets = [()]
+        if "aggregate" in certificate:
+            sets = _possible_stakes(history, call, certificate["header"]["slot"]) or sets
+        yield call, certificate, set.intersection(*(_signers(certificate, it) for it in sets))
+
+
+def _has_a_third(certificate, stakes):
+    signers = _signers(certificate, stakes) - {certificate["header"]["proposer"]}
+    return 3 * sum(it for key, it in stakes if key in signers) > sum(it for _, it in stakes)
 
 
 def _may_doubt_its_set(history, call):
@@ -18,7 +63,7 @@ def _may_doubt_its_set(history, call):
     They name no set that has expired."""
     start, slot = history.starts[call["node"], call["run"]], call["asked"]["header"]["slot"]
     given = [it["asked"] for it in history.calls("give") if it["status"] == 204 and "asked" in it]
-    sets = {it["first_slot"] or 0: it for it in start["sets"] + given}
+    sets = {_first_slot(it): it for it in start["sets"] + given}
     next_first = min((first for first in sets if first > slot), default=None)
     own = sets.get(max((first for first in sets if first <= slot), default=None), {})
     has_expired = next_first is not None and not history.is_retained(next_first - 1, start)
@@ -26,14 +71,22 @@ def _may_doubt_its_set(history, call):
 
 
 def certificates_have_a_third_and_verify(history):
-    keys = set(history.of("schedule")[0]["keys"])
-    for call, certificate, signers in certificates(history):
+    """Where sets differ, a node that lacks one may refuse a true certificate, or its own."""
+    made = []
+    for call, certificate in _made(history):
         history.tally["certificates"] += 1
-        if 3 * len(signers & keys - {certificate["header"]["proposer"]}) <= len(keys):
+        made.append(certificate)
+        sets = _possible_stakes(history, call, certificate["header"]["slot"])
+        if not any(_has_a_third(certificate, it) for it in sets):
             yield call, "its signers hold a third at most"
-    for call in history.answers("verify"):
+    has_one_set = len({_stakes(it) for _, it in history.sets}) == 1
+    for call in history.answers("verify") if has_one_set else []:
         history.tally["verified"] += call["status"] == 200
-        if call.get("error") == "no_validator_set" and _may_doubt_its_set(history, call):
+        if (
+            call["status"] in (None, 200, 429, 503)
+            or call["query"]
+            or call.get("asked") not in made
+        ):
             continue
-        if call["status"] not in (None, 200, 429, 503):
+        if call["error"] != "no_validator_set" or not _may_doubt_its_set(history, call):
             yield call, "a node has made this certificate"

@@ -4,7 +4,11 @@ import math
 from collections import defaultdict
 from typing import NamedTuple
 
+from .certificates import certificates
 from .history import Rules, process_of
+
+# A node whose disk is sound may say "ask again" about a debt for so long.
+PATIENCE_S = 12
 
 
 class Debt(NamedTuple):
@@ -19,6 +23,8 @@ class Debt(NamedTuple):
     until: float  # It lasts at least until this time, whatever the slot is.
     chunks: set
     is_whole: bool
+    # The other nodes that ran the key at that time. Any one of them may have signed the receipt.
+    twins: frozenset = frozenset()
 
     def is_retained(self, history, time):
         # The last slot and second are left out, since a call takes time to reach its node.
@@ -31,6 +37,15 @@ class Debt(NamedTuple):
             and self.since <= call["t"]
             and self.is_retained(history, call["end"])
             and not history.disk_losses(self.node, self.began, call["end"])
+        )
+
+    def is_due(self, history, call):
+        """Whether nothing kept the call's process from reading these chunks."""
+        return (
+            not self.twins
+            and history.was_running(call)
+            and not history.damaged_pages(self.node, self.began, call["end"])
+            and not history.had_a_disk_fault(self.node, call["t"], call["end"])
         )
 
 
@@ -60,20 +75,26 @@ def _receipts(history):
     for call in sorted(history.calls("publish", "write_stream"), key=lambda it: it["t"]):
         first_sent.setdefault(call["slot"], call["t"])
 
-    def debt(node, root, slot, receipt, seen_at, is_whole):
-        began = first_sent.get(slot, -math.inf)
-        if rules := history.rules_at(node, began):
-            until = -math.inf if rules.expires_by_slots_alone else began + rules.retention_s
-            yield Debt(node, root, began, seen_at, rules, slot, until, _chunks(receipt), is_whole)
+    def debts(key, header, chunks, seen_at, is_whole, by=None):
+        began, slot = first_sent.get(header["slot"], -math.inf), header["slot"] or 0
+        starts = [it for it in history.processes(began, seen_at) if it["key"] == key]
+        nodes = {it["node"] for it in starts if by in (None, it["node"])}
+        for node in nodes:
+            own = [it for it in starts if it["node"] == node]
+            rules = min(map(history.rules_of, own), key=lambda it: it.retained)
+            first = max(began, own[0]["t"])
+            until = -math.inf if rules.expires_by_slots_alone else first + rules.retention_s
+            about = header["root"], first, seen_at, rules, slot, until, chunks, is_whole
+            yield Debt(node, *about, frozenset(nodes - {node}))
 
-    for call in history.successes("publish", "write_stream", "certificate"):
-        certificate = call["said"].get("certificate") or call["said"]
-        for receipt in certificate.get("receipts", []):
-            header, node = certificate["header"], history.only_node_with(receipt["signer"])
-            yield from debt(node, header["root"], header["slot"], receipt, call["end"], True)
+    for call, certificate, signers in certificates(history):
+        chunks = {it["signer"]: _chunks(it) for it in certificate.get("receipts", [])}
+        for key in signers - history.liars:
+            yield from debts(key, certificate["header"], chunks.get(key, set()), call["end"], True)
     for entry in history.events("custody"):
-        if receipt := (event := entry["event"]).get("receipt"):
-            yield from debt(entry["node"], event["root"], event["slot"], receipt, entry["t"], False)
+        if (receipt := entry["event"].get("receipt")) and process_of(entry) in history.starts:
+            key, chunks = history.key_of(entry), _chunks(receipt)
+            yield from debts(key, entry["event"], chunks, entry["t"], False, by=entry["node"])
 
 
 def debts_by_root(history):
@@ -85,8 +106,8 @@ def debts_by_root(history):
 
 def confirmed_data_is_served(history):
     """A node may say "ask again", but never that it lacks what it owes. A damaged page costs one
-    block at most."""
-    debts, excused = debts_by_root(history), defaultdict(set)
+    block at most. A receipt of a key with several nodes is broken once all have denied it."""
+    debts, excused, deniers = debts_by_root(history), defaultdict(set), defaultdict(set)
     for call in sorted(history.answers("get", "chunk", "custody"), key=lambda it: it["end"]):
         history.tally["asked of a debtor"] += any(
             debt.binds(history, call) for debt in debts.get(call["root"], [])
@@ -105,8 +126,39 @@ def confirmed_data_is_served(history):
                     excused, debt.node, debt.root, debt.began, call["end"]
                 ):
                     continue
+                receipt = debt.root, debt.since, debt.twins | {debt.node}
+                deniers[receipt].add(debt.node)
+                if not debt.twins <= deniers[receipt]:
+                    continue
                 yield (
                     call,
                     f"the node confirmed this block at {debt.since:.3f}, in slot {debt.slot}",
                 )
                 break
+
+
+def a_sound_disk_does_not_keep_refusing(history):
+    """A process that can read its disk does not say only "ask again" about a debt."""
+    debts, refusals = debts_by_root(history), {}
+    for call in history.answers("get", "chunk", "custody"):
+        asking = process_of(call), call["root"], call["route"]
+        owed = [
+            debt
+            for debt in (debts.get(call["root"], []) if call["status"] == 503 else [])
+            if debt.binds(history, call)
+            and (call["route"] != "get" or debt.is_whole)
+            and (call["route"] != "chunk" or call["index"] in (debt.chunks or {0}))
+        ]
+        if not owed:
+            refusals.pop(asking, None)
+            continue
+        history.tally["debts refused"] += 1
+        first, last = refusals.get(asking, (call, call))
+        spell = call | {"t": first["t"]}
+        # Two refusals that are far apart do not show that it refused in between.
+        is_unbroken = call["t"] - last["end"] < PATIENCE_S / 2
+        if not is_unbroken or not any(debt.is_due(history, spell) for debt in owed):
+            first = call
+        refusals[asking] = first, call
+        if call["t"] - first["end"] > PATIENCE_S + history.slack_s:
+            yield call, f"it has refused what it owes since {first['t']:.3f}"

@@ -23,15 +23,17 @@ def _omits(call, root, slot, proposer):
 
 def a_held_header_is_never_omitted(history):
     """A process holds what it has shown. A disk holds the headers of its receipts."""
-    shown, owed = defaultdict(dict), defaultdict(list)
+    shown, owed, signed = defaultdict(dict), defaultdict(list), set()
     for entry, header in sorted(shown_headers(history), key=lambda it: it[0]["end"]):
         named = header["root"], header["slot"], header["proposer"]
+        signed.add(named[:2])
         for subject in named[:2]:
             shown[process_of(entry), subject].setdefault(named, entry["end"])
     for debts in debts_by_root(history).values():
-        for debt in (it for it in debts if it.chunks):
-            owed[debt.node, debt.root].append(debt)
-            owed[debt.node, debt.slot].append(debt)
+        # A block that was fetched by its root has a receipt, and no header.
+        for debt in (it for it in debts if (it.root, it.slot) in signed):
+            for subject in (debt.root, debt.slot) if debt.chunks and not debt.twins else ():
+                owed[debt.node, subject].append(debt)
     for call in history.answers("header", "list", "get"):
         if call["status"] not in (200, 404):
             continue
@@ -47,15 +49,19 @@ def a_held_header_is_never_omitted(history):
 
 
 def lists_name_every_proposer(history):
-    for call in history.successes("list"):
+    for call in (it for it in history.answers("list") if it["status"] == 200):
         said, proposers = call["said"], history.proposers(call["slot"])
         named = [*{it["proposer"] for it in said["blocks"]}, *said["unheard"]]
         history.tally["lists"] += 1
         history.tally["lists with unheard"] += bool(said["unheard"])
-        if not sorted(named) == sorted(said["proposers"]) == sorted(proposers):
-            yield call, f"the proposers are {proposers}"
-        elif not said["knows_all_proposers"] or said["slot"] != call["slot"]:
-            yield call, "the roster lists this slot's turns"
+        # A node that was told no proposer lists a header that over a third of the stake has listed.
+        unnamed = (
+            [] if said["knows_all_proposers"] else {*named} - {*said["proposers"], *said["unheard"]}
+        )
+        if sorted(named) != sorted([*said["proposers"], *unnamed]) or said["slot"] != call["slot"]:
+            yield call, "it leaves out a proposer, or names one twice"
+        elif proposers and (set(named) != proposers or not said["knows_all_proposers"]):
+            yield call, f"the roster lists the proposers {proposers}"
 
 
 def headers_were_asked_for_and_offered(history):
@@ -65,11 +71,14 @@ def headers_were_asked_for_and_offered(history):
         history.tally["headers"] += 1
         offers = history.offers[header["proposer"], header["slot"]]
         sent = {it.get("sent") for it in offers if it["t"] < entry["end"]} - {None}
-        if not sent or digests.get(header["root"]) not in (None, *sent):
+        proposers = history.proposers(header["slot"])
+        # A case that has no `schedule` may publish by programs whose calls are not recorded.
+        is_recorded = (sent or proposers) and header["proposer"] not in history.liars
+        if is_recorded and (not sent or digests.get(header["root"]) not in (None, *sent)):
             yield entry, f"nobody offered {header}"
-        elif header["proposer"] not in history.proposers(header["slot"]):
+        elif proposers and header["proposer"] not in proposers:
             yield entry, "it is out of turn"
-        elif entry.get("route") in ("header", "certificate"):
+        elif entry.get("route") in ("header", "certificate") and history.is_current(entry):
             asked = {**entry, "proposer": entry["query"].get("proposer")}
             if any(asked[it] not in (None, header[it]) for it in ("root", "slot", "proposer")):
                 yield entry, "the call selects another header"

@@ -59,7 +59,10 @@ class History:
 
     def answers(self, *routes):
         """The calls that the build under test must answer for, and no earlier release."""
-        return [it for it in self.calls(*routes) if self.starts[process_of(it)]["is_current"]]
+        return [it for it in self.calls(*routes) if self.is_current(it)]
+
+    def is_current(self, entry):
+        return self.starts.get(process_of(entry), {}).get("is_current", False)
 
     def successes(self, *routes):
         return [it for it in self.calls(*routes) if it["status"] == 200]
@@ -73,15 +76,21 @@ class History:
     def rules_of(self, entry):
         return self._rules[process_of(entry)]
 
-    def rules_at(self, node, time):
-        """Those of the node's latest process by then."""
-        started = [it for it in self.of("start") if it["node"] == node and it["t"] <= time]
-        return self._rules.get(process_of(started[-1])) if started else None
+    def processes(self, start, end):
+        """The `start` entries of the processes that may have run at some moment of this time."""
+        return [
+            it
+            for process, it in self.starts.items()
+            if it["t"] <= end and start <= self._ends.get(process, math.inf) and "roster" in it
+        ]
 
-    def only_node_with(self, key):
-        """None if the key has run on several nodes, since its signature does not say on which."""
-        nodes = {it["node"] for it in self.of("start") if it["key"] == key}
-        return nodes.pop() if len(nodes) == 1 and key not in self.liars else None
+    @cached_property
+    def _ends(self):
+        return {process_of(it): it["end"] for it in self.of("stop", "exit")}
+
+    def end_of(self, start):
+        """When the process ended, or infinity."""
+        return self._ends.get(process_of(start), math.inf)
 
     # The chain.
 
@@ -105,9 +114,18 @@ class History:
         return self.highest_slot(rules, call["end"]) + 1 < rules.first_slot_without(slot)
 
     def proposers(self, slot):
-        """By docs/proposers.md, for listed turns."""
+        """By docs/proposers.md, for listed turns. None if the record has no `schedule`."""
+        if not self.of("schedule"):
+            return None
         turns, count = (self.of("schedule")[0][it] for it in ("turns", "per_slot"))
         return {turns[(slot * count + nth) % len(turns)] for nth in range(count)}
+
+    @cached_property
+    def sets(self):
+        """Every validator set that a process was given: the entry that did so, and the set."""
+        filed = [(it, one) for it in self.of("start", "reload") for one in it.get("sets", [])]
+        calls = (it for it in self.calls("give") if it["status"] in (204, None))
+        return filed + [(it, it["asked"]) for it in calls if isinstance(it.get("asked"), dict)]
 
     @cached_property
     def offers(self):
@@ -116,6 +134,13 @@ class History:
         for call in self.calls("publish", "write_stream"):
             offers[self.key_of(call), call["slot"]].append(call)
         return offers
+
+    def offers_to(self, reader):
+        """The offers that a stream's reader may have heard of. None if a liar may have made one."""
+        named = {reader["query"].get("proposer")} - {None} or self.proposers(reader["slot"])
+        keys = named or {it["key"] for it in self.of("start")} | self.liars
+        offers = [it for key in keys for it in self.offers.get((key, reader["slot"]), [])]
+        return None if keys & self.liars else [it for it in offers if it["t"] < reader["end"]]
 
     # Faults.
 
@@ -143,12 +168,24 @@ class History:
             return True
         return False
 
+    def had_a_disk_fault(self, node, start, end):
+        faults = [it for it in self.of("disk_fault") if it["node"] == node and it["t"] <= end]
+        before = [it for it in faults if it["t"] < start]
+        return len(before) < len(faults) or bool(before and before[-1]["fault"])
+
+    @cached_property
+    def _interruptions(self):
+        entries = defaultdict(list)
+        for it in sorted(self.of("stop", "exit", "pause", "resume"), key=lambda it: it["t"]):
+            entries[process_of(it)].append(it)
+        return entries
+
     def was_running(self, call):
         """Whether the call's process was neither ended nor paused while the call lasted."""
         process, paused_at = process_of(call), math.inf
-        for it in sorted(self.of("stop", "exit", "pause", "resume"), key=lambda it: it["t"]):
-            if process_of(it) != process or it["t"] > call["end"]:
-                continue
+        for it in self._interruptions[process]:
+            if it["t"] > call["end"]:
+                break
             if it["kind"] in ("stop", "exit") or it["kind"] == "resume" and it["t"] >= call["t"]:
                 return False
             paused_at = it["t"] if it["kind"] == "pause" else math.inf

@@ -84,6 +84,8 @@ def _audits(history):
     """Each audit that binds its node, and how long after its start the node was asked with success.
     The one excuse is that no validator has the block, and that all who confirmed it have lost their
     disks at once, or a page of it. Losses with a refill or a drain between them excuse nothing."""
+    if not history.of("audit"):
+        return
     holders, found, keys = _holders(history), defaultdict(list), history.of("schedule")[0]["keys"]
     for call in history.successes("get", "header", "list"):
         found[call["route"], call["root"] or call["slot"]].append(call)

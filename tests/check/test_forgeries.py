@@ -6,6 +6,7 @@ import pytest
 
 import check
 from check.calls import parsed
+from check.contents import digest_of
 from rig import block, require, until
 from rig.feeds import FeedReader
 
@@ -30,6 +31,8 @@ def record(network):
         require(node.fetch(published, 12_000) and node.fetch(published))
         require(node.header(published) and node.slot_blocks(1) and node.read_stream(2))
         require(node.custody(published) and node.chunk(published))
+    require(net[1].fetch(supplied))
+    require(net[1].call(f"/v1/blocks/{supplied}", headers={"Range": "bytes=100-199"}).status == 206)
     require(net[1].fetch(supplied))
     return Forger(net, published, supplied)
 
@@ -88,6 +91,26 @@ def a_reader_gets_unknown_bytes(f):
 def all_nodes_agree_on_a_wrong_root(f):
     f.last("supply")["said"]["root"] = OTHER_ROOT
     f.last("get", root=f.supplied)["path"] = f"/v1/blocks/{OTHER_ROOT}"
+
+
+@caught_by("parts_match_their_block")
+def a_range_has_the_bytes_of_another(f):
+    f.last("get", status=206)["range"] = "bytes 101-200/20000"
+
+
+def _read_in_part(f, first):
+    written = f.blocks[f.last("write_stream")["written"]]
+    f.last("read_stream").update(said={"verdict": "timeout"}, got=digest_of(written[first:5000]))
+
+
+@caught_by(None)
+def a_reader_gets_the_first_bytes(f):
+    _read_in_part(f, 0)
+
+
+@caught_by("parts_match_their_block")
+def a_reader_gets_later_bytes_first(f):
+    _read_in_part(f, 1000)
 
 
 @caught_by("chunks_are_proven")
@@ -178,6 +201,53 @@ def a_damaged_page_costs_two_blocks(f):
     f.refuse(f.last("chunk"), "missing", node=1, run=2)
 
 
+def _deny_with_a_twin(f, is_twin_in_time, nodes):
+    """Node 4 runs the key of a signer, for which `nodes` has a 0."""
+    signer = f.last("publish")["said"]["certificate"]["receipts"][0]["signer"]
+    start = next(it for it in f.entries if it.get("key") == signer)
+    f.entries = [it for it in f.entries if it["kind"] != "event"]
+    get = f.last("get", root=f.published)
+    f.add(start, node=4, **({"t": start["t"]} if is_twin_in_time else {}))
+    for node in nodes:
+        f.restart(node or start["node"])
+        f.refuse(get, "missing", node=node or start["node"], run=2)
+
+
+@caught_by("confirmed_data_is_served")
+def a_later_spare_covers_for_a_lost_receipt(f):
+    _deny_with_a_twin(f, False, [0])
+
+
+@caught_by("confirmed_data_is_served")
+def both_twins_deny_a_receipt(f):
+    _deny_with_a_twin(f, True, [0, 4])
+
+
+@caught_by(None)
+def one_twin_denies_a_receipt(f):
+    _deny_with_a_twin(f, True, [0])
+
+
+def _keep_refusing(f):
+    for _ in range(18):
+        f.refuse(f.last("get", root=f.supplied), "catching_up", 503, seconds=1)["said"].update(
+            reason="refilling"
+        )
+
+
+@caught_by("a_sound_disk_does_not_keep_refusing")
+def a_supply_is_refused_for_ever(f):
+    f.note("disk_fault", 1, fault="READS")
+    f.note("disk_fault", 1, fault=None)
+    _keep_refusing(f)
+
+
+@caught_by(None)
+def a_supply_is_refused_while_reads_fail(f):
+    f.note("disk_fault", 1, fault="READS")
+    _keep_refusing(f)
+
+
 @caught_by("a_verdict_never_goes_back")
 def a_fetched_block_goes_missing(f):
     f.refuse(f.add(f.last("get", root=f.supplied), node=2), "missing")
@@ -209,6 +279,36 @@ def an_old_slot_is_expired(f):
     f.refuse(f.last("get", root=f.published), "expired", query={"slot": "1"})
 
 
+def _raise_the_retention(f, slot):
+    f.add(f.last("advance"), path=f"/v1/slots/{slot}")
+    for node in range(4):
+        f.note("stop", node, signal="SIGKILL")
+        f.restart(node, retained_slots=1000)
+    f.add(f.last("advance"), path="/v1/slots/500", run=2)
+    f.refuse(f.last("get", root=f.published), "expired", query={"slot": "1"}, node=0, run=2)
+
+
+@caught_by(None)
+def a_slot_stays_expired_after_a_raise(f):
+    _raise_the_retention(f, 200)
+
+
+@caught_by("expired_needs_a_named_old_slot")
+def a_slot_expires_by_the_retention_before_a_raise(f):
+    _raise_the_retention(f, 50)
+
+
+@caught_by("calls_end_in_time")
+def a_reader_hangs(f):
+    f.add(f.last("read_stream"), seconds=7, query={"timeout_ms": "1000"}, slices=2)
+
+
+@caught_by("calls_end_in_time")
+def a_finished_stream_gets_no_reply(f):
+    stream = f.refuse(f.last("write_stream"), "no answer", None, seconds=60)
+    stream["finished"] = stream["t"]
+
+
 @caught_by("calls_end_in_time")
 def a_get_outlasts_its_timeout(f):
     f.add(f.last("get"), seconds=5.6)
@@ -236,6 +336,22 @@ def a_get_is_late_in_a_pause(f):
 @caught_by("no_node_aborts")
 def a_node_dies_of_a_signal(f):
     f.note("exit", 1, code=-6)
+
+
+@caught_by("no_node_aborts")
+def a_running_node_quits(f):
+    f.note("exit", 1, code=1)
+
+
+@caught_by("no_node_aborts")
+def a_clean_stop_fails(f):
+    f.note("stop", 1, signal="SIGTERM", code=-6)
+
+
+@caught_by(None)
+def a_node_refuses_to_start(f):
+    f.restart(1)
+    f.note("exit", 1, run=2, code=1)
 
 
 @caught_by("no_node_aborts")
@@ -269,6 +385,13 @@ def a_wipe_costs_a_header(f):
 
 @caught_by("lists_name_every_proposer")
 def a_proposer_is_neither_listed_nor_unheard(f):
+    f.last("list")["said"]["blocks"].clear()
+
+
+@caught_by("lists_name_every_proposer")
+def a_list_is_short_beside_a_liar_and_no_schedule(f):
+    f.entries = [it for it in f.entries if it["kind"] != "schedule"]
+    f.note("liar", 4, key=OTHER_ROOT)
     f.last("list")["said"]["blocks"].clear()
 
 
@@ -320,18 +443,37 @@ def a_certificate_has_one_signer(f):
 
 @caught_by("certificates_have_a_third_and_verify")
 def a_certificate_is_refused(f):
-    f.refuse(f.last("publish"), "invalid", 422, path="/v1/certificates/verify")
+    publish = f.last("publish")
+    asked, path = publish["said"]["certificate"], "/v1/certificates/verify"
+    f.refuse(publish, "invalid", 422, path=path, asked=asked, query={})
+
+
+@caught_by("certificates_have_a_third_and_verify")
+def a_certificates_signers_have_little_stake(f):
+    for start in (it for it in f.entries if it["kind"] == "start"):
+        start["sets"][0]["validators"][0]["stake"] = 6
+
+
+@caught_by("certificates_have_a_third_and_verify")
+def a_certificate_goes_by_the_set_before(f):
+    _give(f, f.last("publish"), first_slot=1, validators=[{"key": OTHER_ROOT, "stake": 1}])
+    f.add(f.last("publish"))
+
+
+def _give(f, like, **fields):
+    asked = next(it for it in f.entries if it["kind"] == "start")["sets"][0] | fields
+    f.add(like, path="/v1/epochs", asked=asked, said={}, status=204)
 
 
 def _lacks_set(f, slot, **first_set):
     """The second set begins in slot 10. A node starts in `slot`, and lacks the first."""
     publish = f.last("publish")
-    f.add(publish, path="/v1/epochs", asked={"first_slot": 10}, said={}, status=204)
+    _give(f, publish, first_slot=10)
     f.add(publish, path=f"/v1/slots/{slot}", said={})
     f.restart(1)
     f.entries[-1]["sets"][0].update(first_set)
     asked, path = publish["said"]["certificate"], "/v1/certificates/verify"
-    f.refuse(publish, "no_validator_set", 409, path=path, asked=asked, node=1, run=2)
+    f.refuse(publish, "no_validator_set", 409, path=path, asked=asked, query={}, node=1, run=2)
 
 
 @caught_by(None)

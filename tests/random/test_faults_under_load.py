@@ -34,8 +34,7 @@ def set_up(network, seed):
     print(f"seed {seed}: {count} validators, {'etcd' if has_etcd else 'peers'},", *flags)
     follower = net.add_follower(net[2:4])
     etcd = Etcd(net).guard(*net) if has_etcd else None
-    # Under `peers`, two keys with two hosts each are a known issue: `crossed_hosts_…`.
-    spares = [net.add_spare(node) for node in net[: 2 if etcd else 1]]
+    spares = [net.add_spare(node) for node in net[:2]]
     for node in net.nodes:
         node.flags = ["--coding-threads", 1]
         node.clock.virtualize()

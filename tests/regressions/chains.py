@@ -2,19 +2,13 @@
 
 import time
 
-import pytest
-
 from regressions.answers.asking import ending
 from regressions.steps import drains, ready, replace_disk, restart
-from rig import block, require
+from rig import block, require, until
 
 # The flags of a chain that tells its slots, and on which node 0 has every turn.
 ONE_PROPOSER = ("--told-slots", "--schedule", 0)
 ROUNDS = ("--rounds-per-height", 1000)
-
-raises_retention = pytest.mark.excuse(
-    "expired_needs_a_named_old_slot", reason="a raised retention brings back no deleted slot"
-)
 
 
 def paced(retained, slot_ms=50):
@@ -42,6 +36,17 @@ def resume(net, slot, nodes=None, retained=None):
     restart(net, nodes, retained)
     net.reach(slot)
     ready(*nodes or net.running)
+
+
+def settled(follower):
+    """Waits until it is ready, or says that it lacks a retained set, which keeps it unready."""
+
+    def is_settled():
+        reply = follower.readiness()
+        return reply or (reply.json or {}).get("reason") == "lacks_set"
+
+    until(is_settled, 60, f"{follower} has not caught up")
+    return follower
 
 
 def drain_and_replace(node, slot):

@@ -107,10 +107,13 @@ class Api:
         if reply.json is not None:
             entry["said"] = None if path in UNRECORDED else reply.json
         elif reply and entry["method"] == "GET" and path.endswith("/stream"):
-            reply.body, reply.json = split_stream(reply.body)
-            entry.update(got=self.record.digest(reply.body), said=reply.json)
+            slices, reply.json = split_stream(reply.body)
+            reply.body = b"".join(slices)
+            entry.update(got=self.record.digest(reply.body), slices=len(slices), said=reply.json)
         elif reply and path.startswith("/v1/blocks/") and path.count("/") == 3:
             entry["got"] = self.record.digest(reply.body)
+            if reply.status == 206:
+                entry["range"] = reply.headers["Content-Range"]
         entry.update(end=end, status=reply.status, error=reply.error, is_open=False)
         return reply
 

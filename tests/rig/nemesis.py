@@ -26,10 +26,7 @@ class Nemesis:
         if not net.genesis:
             self.of_a_node += [self.lag]
             self.of_all += [self.stall, self.stall]
-        # With told slots only a shared guard outlasts the loss of both of a key's records, as
-        # journal/one-record-for-a-key.md shows.
-        if etcd or net.genesis:
-            self.of_a_node += [self.wipe_host, self.roll_back]
+        self.of_a_node += [self.wipe_host, self.roll_back]
 
     def strike(self, seconds):
         """Returns once all its faults have ended."""

@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import subprocess
+import time
 import tomllib
 
 import tomli_w
@@ -14,8 +15,6 @@ from .clocks import Clock
 from .disks import Disk
 from .knobs import Knobs
 from .steps import require, until
-
-SET_BOUNDS = ("first_slot", "last_slot")
 
 
 class Node(Api):
@@ -31,7 +30,7 @@ class Node(Api):
         self.token = (home / "token").read_text().strip()
         self.build, self.flags, self.environment, self.prefix = network.build, [], {}, []
         self.process, self.run, self.bls, self._is_ended = None, 0, None, True
-        self.followers = []
+        self.followers, self._running_roster = [], None
         self.log_path = network.logs / f"node-{number}.log"
         self.knobs = Knobs(network.logs / f"knobs-{number}")
         self.disk, self.clock = Disk(self), Clock(self)
@@ -83,18 +82,22 @@ class Node(Api):
         shim = [f"LD_PRELOAD={':'.join(map(str, libraries))}", f"KNOBS={self.knobs.path}"]
         command = [*self.host.prefix, *self.prefix, "env", *shim, f"DATA={self.disk.real_path}"]
         command += [self.build, "run", "--config", self.config, *flags]
-        roster = flags[flags.index("--roster") + 1] if "--roster" in flags else self._roster
-        is_current = self.build == builds.swell()
-        entry = self.note("start", key=self.key, is_current=is_current, flags=list(map(str, flags)))
-        with contextlib.suppress(OSError, ValueError), open(roster, "rb") as file:
-            entry["roster"] = tomllib.load(file)
-            sets = entry["roster"].pop("epoch", [])
-            entry["sets"] = [{name: it.get(name) for name in SET_BOUNDS} for it in sets]
+        given = flags[flags.index("--roster") + 1] if "--roster" in flags else None
+        self._running_roster, is_current = given or self._roster, self.build == builds.swell()
+        fields = {"key": self.key, "is_current": is_current, "flags": list(map(str, flags))}
+        self.note("start", **fields, **self._read_roster())
         with open(self.log_path, "a") as log:
             # The node inherits that SIGXFSZ is ignored, which `Disk.limit_files` relies on.
             options = {"stderr": log, "env": os.environ | self.environment}
             self.process = self.sandbox.spawn(*command, restore_signals=False, **options)
         self._is_ended = False
+
+    def _read_roster(self):
+        """What the record needs of the process's roster file. A case may have spoilt the file."""
+        with contextlib.suppress(OSError, ValueError), open(self._running_roster, "rb") as file:
+            roster = tomllib.load(file)
+            return {"sets": roster.pop("epoch", []), "roster": roster}
+        return {}
 
     def try_start(self, *flags, build=None, seconds=30):
         """Starts the process. Returns True once its API answers, and False if it exits first."""
@@ -132,8 +135,9 @@ class Node(Api):
         self.note_exit()
         if self.is_running:
             self._is_ended = True
-            self.note("stop", signal=how.name)
+            entry = self.note("stop", signal=how.name)
             self.process.send_signal(how)
+            entry.update(code=self.process.wait(), end=time.time())
         return self.process and self.process.wait()
 
     def stop(self):
@@ -145,7 +149,7 @@ class Node(Api):
         return self.start(*flags, build=build)
 
     def reload(self):
-        self.note("reload")
+        self.note("reload", **self._read_roster())
         self.process.send_signal(signal.SIGHUP)
 
     def pause(self):

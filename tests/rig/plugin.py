@@ -11,6 +11,7 @@ import pytest
 import check
 
 from . import builds
+from .debts import ask_for_debts
 from .liars import Liar
 from .network import Network
 from .record import Record
@@ -101,7 +102,8 @@ def network(request, swell, sandbox):
 
 
 def _kept_folder(item):
-    return builds.TARGET / "tests/logs" / re.sub(r"[^\w.-]+", "-", item.name)[:200]
+    folder = "tests/control-logs" if item.config.option.control else "tests/logs"
+    return builds.TARGET / folder / re.sub(r"[^\w.-]+", "-", item.name)[:200]
 
 
 # Choosing cases.
@@ -150,14 +152,13 @@ def pytest_pyfunc_call(pyfuncitem):
     """A case that has kept its own promise must also have a sound record."""
     result = yield
     if net := pyfuncitem.stash.get(NETWORK, None):
+        ask_for_debts(net, SLACK_S)
         for node in net.nodes:
             node.note_exit()
             for message in re.findall(r"panicked at (.*\n.*)", node.log() if node.run else ""):
                 node.note("panic", message=message)
         excused = [mark.args[0] for mark in pyfuncitem.iter_markers("excuse")]
         excused += pyfuncitem.config.option.excuse
-        if not pyfuncitem.get_closest_marker("under_load"):
-            excused += check.UNDER_LOAD
         entries, blocks, tally = list(net.record.entries), dict(net.record.blocks), Counter()
         findings = check.judge(entries, blocks, excused, SLACK_S, tally)
         print(f"exercised: {dict(tally)}")

@@ -7,15 +7,17 @@ and ended. tests/check/README.md lists the kinds and their fields.
 import json
 import time
 
-from blake3 import blake3
+from check.contents import digest_of
 
 # So many of the first blocks are kept whole, for the checker to compute their roots anew.
 KEPT_BLOCKS, KEPT_BYTES = 100, 8_000_000
+# The bytes of streams up to this length are kept, since a reader may get any first part of them.
+KEPT_STREAM_BYTES = 1_000_000
 
 
 class Record:
     def __init__(self):
-        self.entries, self.blocks, self._room = [], {}, KEPT_BYTES
+        self.entries, self.blocks, self._room, self._kept = [], {}, KEPT_BYTES, 0
 
     def add(self, kind, **fields):
         now = time.time()
@@ -25,11 +27,16 @@ class Record:
 
     def digest(self, data):
         """What stands for a block's bytes in an entry."""
-        name = f"{blake3(data).hexdigest(16)}:{len(data)}"
-        if name not in self.blocks and len(self.blocks) < KEPT_BLOCKS and len(data) <= self._room:
+        name = digest_of(data)
+        if name not in self.blocks and self._kept < KEPT_BLOCKS and len(data) <= self._room:
             self.blocks[name] = bytes(data)
-            self._room -= len(data)
+            self._room, self._kept = self._room - len(data), self._kept + 1
         return name
+
+    def keep_written(self, call, data):
+        """Keeps the first part of all that a stream's writer has written so far."""
+        self.blocks[call.setdefault("written", f"stream {id(call)}")] = data[:KEPT_STREAM_BYTES]
+        call["written_bytes"] = len(data)
 
     def save(self, path):
         path.write_text("".join(json.dumps(it, default=str) + "\n" for it in list(self.entries)))

@@ -13,13 +13,13 @@ def _slices(body):
     while length := int.from_bytes(body[at : at + 4]):
         slices.append(body[at + 4 : at + 4 + length])
         at += 4 + length
-    return b"".join(slices), body[at + 4 :]
+    return slices, body[at + 4 :]
 
 
 def split_stream(body):
-    """The bytes of a stream's slices, and its last line, which is None if the reply was cut."""
-    data, last_line = _slices(body)
-    return data, json.loads(last_line) if last_line else None
+    """A stream's slices, and its last line, which is None if the reply was cut."""
+    slices, last_line = _slices(body)
+    return slices, json.loads(last_line) if last_line else None
 
 
 class StreamWriter:
@@ -34,10 +34,12 @@ class StreamWriter:
         for header in (node.authorization | {"Transfer-Encoding": "chunked"}).items():
             self.connection.putheader(*header)
         self.connection.endheaders()
+        node.record.keep_written(self.entry, b"")
 
     def write(self, data):
         """A node that has refused the stream takes no more bytes, and `finish` says why."""
         self.written += data
+        self.node.record.keep_written(self.entry, self.written)
         with contextlib.suppress(OSError):
             self.connection.send(b"%x\r\n%b\r\n" % (len(data), data))
         return self
@@ -74,7 +76,7 @@ class StreamReader:
 
     @property
     def body(self):
-        return _slices(bytes(self._received))[0]
+        return b"".join(_slices(bytes(self._received))[0])
 
 
 class Events(list):

@@ -133,7 +133,6 @@ def test_a_peer_returns_with_the_record_of_a_supply_that_has_expired(network, tr
 
 
 @pytest.mark.bug("W67")
-@pytest.mark.excuse("expired_needs_a_named_old_slot", reason="it knows only the new retention")
 def test_deleted_slots_stay_expired_after_the_retention_is_raised(network, trigger):
     net = by_clock(network, 4, slot_ms=100)
     net.roster.set(retained_slots=100)
@@ -155,7 +154,6 @@ def test_deleted_slots_stay_expired_after_the_retention_is_raised(network, trigg
 
 
 @pytest.mark.bug("W155")
-@pytest.mark.excuse("expired_needs_a_named_old_slot", reason="it knows only the new retention")
 def test_the_retention_is_raised_at_an_upgrade_from_format_3(network, format_3, swell):
     """That format does not record what was deleted, so the slot may count as retained again."""
     net = network(4, "--told-slots", *SHORT, bls=False)

@@ -14,7 +14,7 @@ from regressions.chains import (
     listed,
     name_proposer,
     paced,
-    raises_retention,
+    settled,
 )
 from regressions.steps import (
     DENIALS,
@@ -84,7 +84,6 @@ def test_a_node_that_had_one_of_an_expired_slots_blocks_does_not_deny_the_other(
 
 
 @pytest.mark.bug("W101")
-@raises_retention
 def test_a_node_that_was_away_before_a_raised_retention_calls_no_slot_empty(network, trigger):
     net = network(4, *paced(100, 100)).up()
     hurry(net, range(1, 10))
@@ -246,7 +245,7 @@ def test_a_node_whose_roster_lacks_a_retained_set_denies_none_of_its_blocks(netw
     node = net[1] if role == "validator" else net.add_follower(net[:2])
     replace_disk(node) if role == "validator" else node.start()
     walk(net, range(70, 130))
-    assert not denials(node.wait_ready(), 10, root)
+    assert not denials(settled(node) if role == "follower" else node.wait_ready(), 10, root)
     assert "missing" not in (ending(node, 10, 2000), node.get(supplied, 13_000))
 
 
@@ -291,9 +290,10 @@ def test_a_restarted_joiner_denies_no_block_of_a_live_slot(network, trigger):
 def test_a_joiner_learns_the_old_sets_last_blocks_as_its_epoch_begins(network, trigger, slots):
     """It may lack them for a moment, and must then say `unheard`."""
     net = network(4, *slots, "--slot-ms", 400, "--schedule", 0).up()
-    for first in range(30, 130, 25):
+    for planned in range(30, 130, 25):
+        first = max(planned, net.slot() + 20) if net.genesis else planned
         joiner, asked_in = join(net, first), first if trigger else first - 1
-        walk(net, range(first - 23, asked_in - 4))
+        walk(net, range(first - 23, asked_in - 4), pause=0 if net.genesis else None)
         joiner.wait_ready()
         last = range(asked_in - 4, asked_in)
         blocks = [net.reach(it) or Certified(net[0], it, block(200_000)) for it in last]

@@ -91,9 +91,11 @@ def test_a_restarted_node_with_no_descriptors_saves_in_its_open_segment(network,
         connection.request("GET", "/v1/status", headers=node.authorization)
         connection.getresponse().read()
         time.sleep(2)
-        resource.prlimit(node.process.pid, resource.RLIMIT_NOFILE, (3, 3))
+        limits = resource.prlimit(node.process.pid, resource.RLIMIT_NOFILE)
+        resource.prlimit(node.process.pid, resource.RLIMIT_NOFILE, (3, limits[1]))
         connection.request("POST", "/v1/blocks", block(1000), node.authorization)
         assert connection.getresponse().status == 200
+    resource.prlimit(node.process.pid, resource.RLIMIT_NOFILE, limits)
 
 
 @pytest.mark.bug("O7")

@@ -11,7 +11,6 @@ from rig import block, builds, happens, in_parallel, require, until
 pytestmark = [
     pytest.mark.nightly,
     pytest.mark.seconds(60),
-    pytest.mark.excuse("bytes_match_their_root", reason="the crooked program is given orders"),
 ]
 EVERYBODY = ("--told-slots", "--slot-ms", 1000, "--proposers-per-slot", "all")
 
