@@ -11,3 +11,6 @@
 **Test.** Its script, which needs a capped link.
 
 **Cost.** None.
+
+**Still open in part.** Of 160 answers, 59 are closed and repeated, and the build of `9ef0a9f2` closes 52. The link's queue is so long that a connection can go for 2 s with no acknowledgement while the link is full.
+So the link carries 1.19 to 1.23 times the blocks' bytes. The case requires 1.5, and expects 1.2 to fail. A fix to try is to close no answer while others are ending, since a 429 then costs less.

@@ -11,7 +11,7 @@ import time
 import pytest
 
 from regressions.answers.asking import Certified, by_clock, cut_off
-from rig import require
+from rig import require, until
 
 pytestmark = pytest.mark.seconds(45)
 
@@ -72,6 +72,8 @@ def test_both_signers_among_four_lose_the_block(network, fate, trigger):
     witness.stop()
     time.sleep(3)
     certified = Certified(proposer.wait_ready())
+    # A certificate does not wait for the proposer's own sync, and its copy will be the last.
+    until(lambda: proposer.custody(certified.root), 20, "the proposer does not save its block")
     for node in (proposer, *signers):
         node.kill()
     for signer, backup in zip(signers, backups, strict=True):

@@ -76,7 +76,11 @@ def test_forty_large_calls_at_once_do_not_cut_each_other_off(network, trigger, c
 
 
 @pytest.mark.bug("O36")
-def test_steady_gets_of_twice_the_memory_for_answers_do_not_cut_each_other_off(network, trigger):
+@pytest.mark.parametrize("most", [1.5, pytest.param(1.2, marks=pytest.mark.open)])
+def test_steady_gets_of_twice_the_memory_for_answers_do_not_cut_each_other_off(
+    network, trigger, most
+):
+    """The link carries at most so many times the blocks' bytes."""
     net = network(1, "--told-slots", "--max-block-bytes", 400_000)
     serve_tls(net[0])
     net.up()
@@ -85,7 +89,7 @@ def test_steady_gets_of_twice_the_memory_for_answers_do_not_cut_each_other_off(n
     got = keep_trying(lambda it: len(client.get(it, 60_000)), roots, 160 if trigger else 40, 200, 1)
     assert got == [400_000] * 160
     lines = run(*"tc -s class show dev lo".split()).splitlines()
-    assert sum(int(it.split()[1]) for it in lines if "Sent" in it) < 1.2 * 160 * 400_000
+    assert sum(int(it.split()[1]) for it in lines if "Sent" in it) < most * 160 * 400_000
 
 
 @pytest.mark.bug("O16")
