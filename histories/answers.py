@@ -238,9 +238,7 @@ class Checker(streams.Checker):
             kind = "a certificate has less stake than was asked for"
         else:
             return
-        users = (record["node"], record["t0"]), (record["maker"], record["made_at"])
-        is_unaware = any(self.cannot_know_set(number, slot, at) for number, at in users)
-        self.fail(record, kind, known=is_unaware and "W1")
+        self.fail(record, kind)
 
     # Readiness.
 

@@ -22,6 +22,15 @@ class Drain:
     confirmed_at: float = math.inf
 
 
+@dataclasses.dataclass
+class Loss:
+    """A disk that was lost without a drain, until its node has refilled with all others in reach."""
+
+    number: int
+    lost_at: float
+    refilled_at: float = math.inf
+
+
 class Handover(Model):
     def __init__(self) -> None:
         super().__init__()
@@ -33,8 +42,7 @@ class Handover(Model):
         # The debts for supplies that each node had when it last lost its disk.
         self.lost_pins: dict[int, dict[str, list[Debt]]] = {}
         self.safe_to_wipe: set[int] = set()
-        # When each node last lost its disk without a drain.
-        self.undrained_losses: dict[int, float] = {}
+        self.losses: list[Loss] = []
 
     def is_due(self, debt: Debt) -> bool:
         return bool(self.height_at(self.now) <= debt.height or self.now <= debt.time)
@@ -70,14 +78,27 @@ class Handover(Model):
         self.drains.pop(number, None)
         self.safe_to_wipe.discard(number)
         if not is_safe:
-            self.undrained_losses[number] = self.now
+            self.losses.append(Loss(number, self.now))
 
-    def disks_lost_since(self, time: float) -> set[int]:
-        return {number for number, when in self.undrained_losses.items() if when >= time}
+    def note_refill(self, number: int, asked_at: float) -> None:
+        others = [it for it in range(len(self.nodes)) if it != number and not self.is_follower(it)]
+        for loss in self.losses:
+            is_open = loss.number == number and loss.lost_at < asked_at < loss.refilled_at
+            if is_open and all(self.was_within_reach(number, it, loss.lost_at) for it in others):
+                loss.refilled_at = self.now
+
+    def losses_since(self, time: float) -> list[Loss]:
+        return [it for it in self.losses if it.lost_at >= time]
 
     def may_have_lost_confirmers(self, since: float) -> bool:
-        """True if the disks that were lost since then are enough to have confirmed a drain."""
-        lost = self.disks_lost_since(since)
+        """True if enough disks to have confirmed a drain have since been without data at once."""
+        losses = self.losses_since(since)
+        return any(
+            self.can_confirm({it.number for it in losses if it.lost_at <= time < it.refilled_at})
+            for time in {it.lost_at for it in losses}
+        )
+
+    def can_confirm(self, lost: set[int]) -> bool:
         for validators in self.sets:
             total, most = sum(validators["stakes"]), max(validators["stakes"])
             if 3 * stake_of(lost, validators) > min(total, 2 * (total - most)):
@@ -174,6 +195,8 @@ class Handover(Model):
     def on_status(self, record: Record, node: Node) -> None:
         if record.get("ready") and self.is_draining(record["node"], record["t0"]):
             self.fail(record, "a draining node is ready")
+        if record.get("ready") and record["t0"] > node.disk_since:
+            self.note_refill(record["node"], record["t0"])
         super().on_status(record, node)
 
     def owe(

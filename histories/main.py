@@ -16,7 +16,6 @@ import traceback
 import answers
 import extras
 import large
-import model
 import plan as plans
 import play
 import questions
@@ -31,8 +30,7 @@ def judge(path, is_timed=True):
 
 
 def signature(failure):
-    known = f"[known: {failure['known']}] " if failure["known"] else ""
-    return known + failure["kind"] + "".join(f"; {fact}" for fact in failure["facts"])
+    return failure["kind"] + "".join(f"; {fact}" for fact in failure["facts"])
 
 
 def run_here(folder):
@@ -60,7 +58,7 @@ def run(plan, folder, is_timed=True):
 
 
 def report(name, checker):
-    """Prints each kind of failure with its first case, and says whether any is new."""
+    """Prints each kind of failure with its first case, and says whether there is any."""
     network = checker.network
     shape = f"{network['kind']}, {len(network['habits'])} nodes, slot_ms {network['slot_ms']}"
     lines = [f"{name}: {shape}, pace {network['pace_ms']}, retained {network['retained']}"]
@@ -70,10 +68,9 @@ def report(name, checker):
         kinds[signature(failure)].append(failure)
     for kind, (first, *rest) in kinds.items():
         lines.append(f"    {1 + len(rest)} x {kind}")
-        if not first["known"]:
-            lines.append(f"        at height {first['height']}: {json.dumps(first['record'])}")
+        lines.append(f"        at height {first['height']}: {json.dumps(first['record'])}")
     print("\n".join(lines), flush=True)
-    return any(not failure["known"] for failure in checker.failures)
+    return bool(checker.failures)
 
 
 def search(options):
@@ -112,7 +109,7 @@ def shrink(options):
     folder, end = options.shrink, time.time() + 60 * options.minutes
     plan = json.load(open(f"{folder}/plan.json"))
     failures = judge(f"{folder}/record.jsonl").failures
-    first = min(failures, key=lambda failure: bool(failure["known"]))
+    first = failures[0]
     block, tries = first["record"].get("block"), itertools.count()
 
     def shows(actions):
@@ -180,8 +177,6 @@ def main():
     add("--with", dest="only", type=names, default=[], help=",".join(plans.FEATURES))
     add("--also", type=names, default=[], help="`extras`, or some: " + ",".join(extras.EXTRAS))
     add("--without", type=names, default=[], help="features to switch off")
-    add("--strict", action="store_true", help="label no failure as a known bug")
-    add("--open", nargs="+", default=[], help="with --strict, still label these bugs")
     add("--out", default="runs/histories", help="where failed histories are kept")
     add("--keep", action="store_true", help="keep those that pass too")
     add("--plan", metavar="FILE", help="play this plan, and draw none")
@@ -191,8 +186,6 @@ def main():
     add("--shrink", metavar="FOLDER", help="shrink this history's plan, for --minutes")
     add("--here", help=argparse.SUPPRESS)
     options = parser.parse_args()
-    if options.strict:
-        model.KNOWN.intersection_update(options.open)
     if "SWELL_OLD" not in os.environ:
         if "releases" in options.only:
             parser.error("`releases` needs an earlier program in $SWELL_OLD")

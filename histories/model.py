@@ -7,10 +7,8 @@ promise applies, it takes it not to. Ages go by the chain's true height, and no 
 import collections
 import itertools
 
-from world import RECOVER_SECONDS, Debt, World, indexes_of, k_of, set_of, stake_of
+from world import Debt, World, indexes_of, k_of, set_of, stake_of
 
-# Failures that look like these bugs are labelled. Take a label out when its bug is mended.
-KNOWN = {"W1", "W2", "S16", "N-keep9"}
 # These rest on a step that takes under a few seconds, so a busy machine can cause them.
 TIMED = {"a calm validator loses every turn", "old blocks are not deleted"}
 # A publish that fails with one of these has signed nothing.
@@ -40,14 +38,14 @@ class Model(World):
             self.check_answered(record, node)
             self.check_reported(record, node)
 
-    def fail(self, record, kind, *facts, known=None, is_timed=False):
+    def fail(self, record, kind, *facts, is_timed=False):
         facts = [fact for fact in facts if fact]
         if self.nodes[record["node"]].is_old:
             return self.counts.update(["failures of the earlier release"])
         if self.is_follower(record["node"]):
             facts.append("follower")
-        height, known = self.height_at(record["t"]), known if known in KNOWN else None
-        failure = {"kind": kind, "facts": facts, "known": known, "height": height, "record": record}
+        height = self.height_at(record["t"])
+        failure = {"kind": kind, "facts": facts, "height": height, "record": record}
         self.failures.append({**failure, "is_timed": is_timed or kind in TIMED})
 
     # Processes and disks.
@@ -58,7 +56,7 @@ class Model(World):
         node.run, node.verdicts, node.is_old = record["run"], {}, record.get("is_old", False)
         node.announced, node.unreported, node.reported = {}, {}, set()
         node.headed = {}
-        node.refilled_at = node.leased_at = record["t"]
+        node.refilled_at = record["t"]
         for stop in node.stops:
             stop[1] = min(stop[1], record["t"])
         node.sets.update({slot: record["t"] for slot in node.filed if slot not in node.sets})
@@ -118,8 +116,7 @@ class Model(World):
             # The blocks of disk formats 3 and 4 stay for the longest retention that there is.
             has_bytes = record["custody_bytes"] and not node.old_blocks
             if record["custody_blocks"] > node.old_blocks or has_bytes:
-                known = self.has_unwitnessed_leases(record["node"]) and "N-keep9"
-                self.fail(record, "old blocks are not deleted", known=known)
+                self.fail(record, "old blocks are not deleted")
         for slot in {*record["sets"]} & {*node.filed}:
             node.sets.setdefault(slot, record["t"])
         slot, is_sure = record["slot"], self.is_clock or record["run"] in node.told
@@ -135,19 +132,6 @@ class Model(World):
                 since = signed_at if "sign" in record["fault"] else node.saved_at
                 if not self.was_troubled(node, min(since, record["t0"]), record["t"]):
                     self.fail(record, "a sound disk has a fault", record["fault"][:30])
-
-    def has_unwitnessed_leases(self, number):
-        """Whether a node has started, or taken a block, since peers may last have heard it."""
-        if self.is_clock or self.is_served(number):
-            return False
-        node = self.nodes[number]
-        if self.is_follower(number):
-            return bool(node.placed) or self.is_followed(number)
-        heard_at = self.admitted_until(number) - RECOVER_SECONDS
-        for began, ended, *_ in sorted(node.pauses + self.cuts, key=lambda it: -it[0]):
-            if began <= heard_at + RECOVER_SECONDS and heard_at <= ended:
-                heard_at = began - RECOVER_SECONDS
-        return node.leased_at >= heard_at
 
     # Debts.
 
@@ -254,7 +238,6 @@ class Model(World):
         node.asked.setdefault(record["block"], record["t0"])
         if record["status"] != 409:
             node.placed.add(record["block"])
-            node.leased_at = record["t"]
         elif len(node.placed) < 100:
             self.fail(record, "a supply is refused with room to spare")
         slots = node.announced.get(record["block"], {}) if record["run"] == node.run else {}
@@ -322,8 +305,7 @@ class Model(World):
         )
         self.counts["judged certificates"] += 1
         if not is_sound:
-            known = self.cannot_know_set(record["node"], slot, record["t0"]) and "W1"
-            self.fail(record, "a certificate is not valid", known=known)
+            self.fail(record, "a certificate is not valid")
         base = min(at for (other, _), at in self.attempts[block].items() if other == slot)
         for signer, chunks in signers.items():
             self.owe(signer, block, "receipt", record["t"], base, slot, chunks)
@@ -481,8 +463,6 @@ class Model(World):
             if not any(self.has_most_stake(record["node"], set) for set in self.sets):
                 self.fail(record, "a node answers before it has heard a peer", error)
         elif record["status"] == 200 and is_current:
-            if block not in node.verdicts and block in node.placed:
-                node.leased_at = record["t"]
             if block not in node.verdicts and not self.attempts[block]:
                 self.owe_fetched(record, node, block)
             self.on_verdict(node, block, record["t"])

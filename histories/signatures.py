@@ -6,11 +6,8 @@ import math
 from typing import Any
 
 from cluster import TWIN
-from handover import Handover, Record
+from handover import Handover, Loss, Record
 from world import Node, set_of
-
-# Two processes with one key find each other within this long, if they can reach a peer.
-MEET_SECONDS = 2
 
 
 class Checker(Handover):
@@ -23,13 +20,8 @@ class Checker(Handover):
         # The nodes that are known to have seen such a header, and have not lost their disks since.
         self.witnesses: dict[tuple[int, int], set[int]] = collections.defaultdict(set)
         self.twin_until: dict[int, float] = {}
-        self.twin_since: dict[int, float] = {}
         # When each twin ended, by its validator and its start.
         self.twin_spans: dict[tuple[int, float], float] = {}
-        # The turns that were first signed by a cut-off process that need not know of its twin.
-        self.signed_alone: set[tuple[int, int]] = set()
-        # When a partition last parted each validator from its twin, and when that ended.
-        self.splits: dict[int, tuple[float, float]] = {}
         self.first_signed_at: dict[tuple[int, int], float] = {}
         # Whether the twin was the first to sign.
         self.is_twins: dict[tuple[int, int], bool] = {}
@@ -43,7 +35,7 @@ class Checker(Handover):
         super().forget_disk(number, is_safe)
 
     def on_twin_starts(self, record: Record, _: Node) -> None:
-        self.twin_since[record["node"]], self.twin_until[record["node"]] = record["t"], math.inf
+        self.twin_until[record["node"]] = math.inf
         self.twin_spans[record["node"], record["t"]] = math.inf
 
     def on_twin_ends(self, record: Record, _: Node) -> None:
@@ -64,32 +56,12 @@ class Checker(Handover):
         if why != "receipt" or not self.had_twin(number, base):
             super().owe(number, block, why, since, base, *rest, **more)
 
-    def disks_lost_since(self, time: float) -> set[int]:
+    def losses_since(self, time: float) -> list[Loss]:
         # A twin may confirm a handover, and its disk is then thrown away without a drain.
         until = self.last_safe_at.get(time, self.now)
         spans = self.twin_spans.items()
-        twinned = {number for (number, began), ended in spans if began <= until and time <= ended}
-        return super().disks_lost_since(time) | twinned
-
-    def on_split(self, record: Record, _: Node) -> None:
-        self.splits[record["node"]] = record["t"], math.inf
-
-    def on_split_ends(self, record: Record, _: Node) -> None:
-        self.splits[record["node"]] = self.splits[record["node"]][0], record["t"]
-
-    def on_twin_is_up(self, record: Record, _: Node) -> None:
-        self.twin_since[record["node"]] = record["t"]
-
-    def is_alone_unawares(self, number: int) -> bool:
-        """True if a validator is cut off, and has been since its two processes could first meet."""
-        others = [it for it in range(len(self.nodes)) if it != number and not self.is_follower(it)]
-        starts = [end for _, end in self.nodes[number].stops if end <= self.now]
-        first = max([self.twin_since.get(number, self.now), *starts]) + MEET_SECONDS
-        began, ended = self.splits.get(number, (math.inf, 0))
-        if began < first and self.now < ended + MEET_SECONDS:
-            return True
-        times = [self.now, *range(math.ceil(first), int(self.now))]
-        return all(self.were_apart(number, it, time, time) for it in others for time in times)
+        twinned = [number for (number, began), ended in spans if began <= until and time <= ended]
+        return super().losses_since(time) + [Loss(number, time) for number in twinned]
 
     def add_signature(self, record: Record, signer: int) -> None:
         turn = signer, record["slot"]
@@ -97,8 +69,6 @@ class Checker(Handover):
         process = record["node"] + TWIN * record.get("is_twin", False)
         self.first_signed_at.setdefault(turn, record.get("t0") or record.get("since") or self.now)
         self.is_twins.setdefault(turn, record.get("is_twin", False))
-        if not roots and self.is_alone_unawares(signer):
-            self.signed_alone.add(turn)
         if roots and record["root"] not in roots:
             self.signs_again(record, signer, "a key signs two roots for a slot")
         roots.add(record["root"])
@@ -120,10 +90,8 @@ class Checker(Handover):
         if is_sole and (is_other_process or (has_lost_disk and is_unseen)):
             # Such a key signs with no peer, so nothing outside the first disk knows of it.
             self.counts["second signatures of a set's only validator"] += 1
-        elif had_twin and turn in self.signed_alone:
-            self.fail(record, kind, known="S16")
         elif (had_twin or has_lost_disk) and not self.witnesses[turn]:
-            self.fail(record, kind, "no witness is known to be left", known="W2")
+            self.fail(record, kind, "no witness is known to be left")
         else:
             self.fail(record, kind)
 

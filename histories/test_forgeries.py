@@ -59,6 +59,10 @@ def status(node, **fields):
     return call("status", node, **{**usual, "custody_blocks": 0, "custody_bytes": 0, **fields})
 
 
+def refill(node):
+    return [*wipe(node), status(node, ready=True)]
+
+
 def get(node, **fields):
     return call("get", node, **{"block": BLOCK, "timeout": 0, "slot": None, **fields})
 
@@ -174,9 +178,15 @@ CASES = [
         publish(8, BLOCK, ROOT),
         {"status": 403, "error": "out_of_turn"},
     ),
+    (
+        "a key signs two roots for a slot",
+        [*(it for n in range(4) for it in wipe(n)), tempt()],
+        {"status": 200},
+    ),
     ("a drained block is lost", [*DRAINED, CENSUS], {"found": 31}),
     ("a drained block is lost", [*DRAINED, *wipe(1), CENSUS], {"found": 0}),
     ("a drained block is lost", [note("twin_starts", 0), *DRAINED, CENSUS], {"found": 0}),
+    ("a drained block is lost", [*DRAINED, *refill(1), *refill(2), CENSUS], {"found": 0}),
     ("a drain is forgotten", DRAINED[:2], {"draining": False}),
     ("a draining node is ready", [DRAIN, status(3)], {"ready": True}),
     ("a draining node confirms a block", [DRAIN, {**SUPPLY, **AGAIN}], {"status": 200}),
@@ -198,7 +208,7 @@ def failures_of(lines):
         began, now = now + 1, now + 1 + line.get("took", 0)
         times = {"t0": began} if "took" in line and "status" in line else {}
         checker.take({"t": now, "since": began, "began": began, **times, **line})
-    return {it["kind"] for it in checker.failures if not it["known"] and not it["is_timed"]}
+    return {it["kind"] for it in checker.failures if not it["is_timed"]}
 
 
 class Forgeries(unittest.TestCase):

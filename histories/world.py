@@ -90,7 +90,6 @@ class Node:
     is_old: bool = False  # whether it runs the earlier release
     old_blocks: int = 0  # at most so many blocks were on its disk when it was upgraded
     refilled_at: float = -1  # when it last started, or had a verdict that nobody asked for
-    leased_at: float = -1  # when it last started, or may have saved a block under a stand-in
     is_promoted: bool = False
     announced: dict = field(default_factory=dict)  # block: {slot: when}, in this process
     headed: dict = field(default_factory=dict)  # block: when this process first named its slot
@@ -159,16 +158,6 @@ class World:
         ends = [set["slot"] + spare * self.rounds for set in self.sets if set["slot"] > first_slot]
         return bool(ends) and not self.is_retained(ends[0], self.now)
 
-    def admitted_until(self, number):
-        """When the last set expired that has begun with this validator in it."""
-        pairs = zip(self.sets, self.sets[1:])
-        ends = [after["slot"] // self.rounds for set, after in pairs if number in set["members"]]
-        ends = [end for end in ends if end <= self.height_at(self.now)]
-        if not ends:
-            return float("-inf")
-        begun = bisect.bisect_left(self.heights, max(ends) + self.retention)
-        return self.times[begun] if begun < len(self.times) else self.now
-
     def is_behind(self, node, run, time):
         return not self.is_clock and node.told.get(run, 0) // self.rounds < self.height_at(time)
 
@@ -197,21 +186,6 @@ class World:
         ends = [end for _, end, *_ in node.stops + node.pauses + node.troubles]
         ends += [self.mended_at.get(pair, -1) for pair in pairs]
         return max(ends) < start and not any(pairs & it for it in self.dropped.values())
-
-    def cannot_know_set(self, number: int, slot: int, time: float) -> bool:
-        """True if a node lacks this slot's set, and those who can tell it so could all be liars."""
-        node, first = self.nodes[number], set_of(self.sets, slot)["slot"]
-        if self.knows_set(node, slot, time):
-            return False
-        own = [it for it in self.sets if node.sets.get(it["slot"], time) < time]
-        used, since = set_of(own or self.sets, slot), time - RECOVER_SECONDS
-        told = sum(
-            stake
-            for other, stake in zip(used["members"], used["stakes"])
-            if self.nodes[other].sets.get(first, time) < since
-            and self.was_within_reach(number, other, since)
-        )
-        return 3 * told <= sum(used["stakes"])
 
     def was_misled(self, number: int, start: float) -> bool:
         """True if slots go by a wrong clock at this node, an upstream, or a third of the stake."""
