@@ -37,12 +37,8 @@ pub(super) fn reads(facts: &Facts) -> [Verdict; 3] {
             let stands = t_s <= started_s && life.next_damage_s(t_s) > record.t_s;
             stands && indexes.iter().any(|range| range.contains(&index))
         });
-        // An invalid root may be dropped, and so may a slot's third. Which came third at this
-        // node is not known, so none of such a slot's roots is demanded.
-        let kept = said.and_then(|said| said.origin).is_some_and(|origin| {
-            let droppable = !origin.consistent || facts.plan.blocks[origin.block].variants() > 2;
-            !droppable && record.t_s <= facts.expiry_s(origin.block)
-        });
+        let origin = said.and_then(|said| said.origin);
+        let kept = origin.is_some_and(|origin| record.t_s <= facts.expiry_s(origin.block));
         let kept = kept
             || said.and_then(|it| it.supplied.as_ref()).is_some_and(|it| record.t_s <= it.expiry_s);
         // Custody is owed by a node that lags, too.

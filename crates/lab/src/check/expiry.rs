@@ -1,7 +1,5 @@
 //! No get ends with "expired" within its block's term, or without having named its slot (P5g).
 
-use swell_protocol::RETAINED_SLOTS;
-
 use super::Verdict;
 use crate::facts::Facts;
 
@@ -28,7 +26,7 @@ pub(super) fn never_early(facts: &Facts) -> Verdict {
 pub(super) fn has_expired(facts: &Facts, slot: u64, t_s: f64) -> bool {
     let node = &facts.plan.node;
     let rounds = node.rounds_per_height.map_or(1, |rounds| rounds.get());
-    let end = (slot / rounds + node.retained_slots.unwrap_or(RETAINED_SLOTS)) * rounds;
+    let end = (slot / rounds + facts.retained_slots()) * rounds;
     let left_s = facts.plan.slot_start(end).as_secs_f64() - t_s;
     let is_past = |ahead_ms: i64| ahead_ms as f64 / 1e3 >= left_s;
     is_past(0)

@@ -232,9 +232,7 @@ impl<'a> Repair<'a> {
         let expiry_s = self.facts.expiry_s(origin.block);
         let whole = covered(rebuilt, 1, expiry_s).into_iter();
         let mut holdings: Vec<_> = whole.map(|span| (span, 0..origin.k)).collect();
-        // The chunks of a slot's third root may be dropped, acknowledged or not.
-        let kept = self.facts.plan.blocks[origin.block].variants() <= 2;
-        for (&node, dialogue) in said.dialogues.iter().filter(|_| kept) {
+        for (&node, dialogue) in &said.dialogues {
             let life = &self.facts.lives[node];
             let live = self.facts.in_touch(node, origin.block);
             for &(t_s, indexes) in &dialogue.acks {

@@ -361,9 +361,14 @@ impl<'a> Facts<'a> {
         self.lives[validator].in_touch_with(begins_s..self.expiry_s(block))
     }
 
+    /// The retention that the run's roster sets.
+    pub fn retained_slots(&self) -> u64 {
+        self.plan.node.retained_slots.unwrap_or(RETAINED_SLOTS)
+    }
+
     /// When nodes may forget a block.
     pub fn expiry_s(&self, block: usize) -> f64 {
-        let slot = self.plan.blocks[block].slot + RETAINED_SLOTS;
+        let slot = self.plan.blocks[block].slot + self.retained_slots();
         self.plan.slot_start(slot).as_secs_f64()
     }
 

@@ -1,7 +1,5 @@
 //! The blocks that clients supply, and the term for which each must be kept.
 
-use swell_protocol::RETAINED_SLOTS;
-
 use super::Facts;
 use crate::history::Digest;
 use crate::plan::{Action, Condition, Slots, Step};
@@ -51,6 +49,6 @@ impl Facts<'_> {
                 conditions.map(|it: &Condition| it.chain_slot).min().unwrap_or(0)
             }
         };
-        self.plan.slot_start(slot + RETAINED_SLOTS).as_secs_f64()
+        self.plan.slot_start(slot + self.retained_slots()).as_secs_f64()
     }
 }

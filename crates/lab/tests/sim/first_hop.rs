@@ -96,8 +96,8 @@ fn heavy_loss_among_short_reads_aborts_no_node_and_costs_only_time() {
         blocks = { count = 2, size_mb = 16 }";
     let outcome = run_seed(text, 0);
     let broken = outcome.verdicts.predicates.iter().filter(|it| it.status() == Status::Broken);
-    assert!(broken.map(|it| &it.id).all(|id| id.starts_with("P2")), "{}", outcome.verdicts);
-    assert!((1..5).any(|validator| outcome.held_at(validator, 0).is_some()));
+    assert!(broken.map(|it| &it.id).all(|&id| id == "P2a"), "{}", outcome.verdicts);
+    assert!((1..5).all(|validator| outcome.held_at(validator, 0).is_some()));
     assert_eq!(
         outcome.total(|counters| counters.offences.get(swell_protocol::Offence::BadChunk)),
         0

@@ -101,7 +101,7 @@ impl<'a> Holdings<'a> {
     }
 
     /// The blocks that a question is about, and that no node may have dropped by the time of its reply. A node
-    /// may drop a block whose turn a later set has taken away, and keeps only two of an equivocator's.
+    /// may drop a block whose turn a later set has taken away.
     pub fn retained(&self, said: Said) -> Vec<(usize, Signed)> {
         let question = said.call.question;
         let blocks = match (question.root(), question.slot()) {
@@ -119,7 +119,6 @@ impl<'a> Holdings<'a> {
             let planned = &self.facts.plan.blocks[index];
             question.covers(block)
                 && !planned.superseded
-                && planned.variants() <= 2
                 && !expiry::has_expired(self.facts, block.slot, said.t_s)
         };
         blocks.into_iter().map(|block| (self.signed[&block], block)).filter(is_kept).collect()

@@ -231,3 +231,12 @@ fn a_turn_that_is_lost_on_a_kept_disk_is_excused_only_beside_a_silent_minority()
         assert_eq!(script.is_excused(), is_excused, "{behaviour:?}");
     }
 }
+
+#[test]
+fn p5_demands_the_acknowledged_chunks_of_a_lying_proposers_block() {
+    for conduct in ["inconsistent = \"bad-parity\"", "equivocate = 9"] {
+        let mut script = Script::published(&format!("conduct = {{ {conduct} }}"));
+        script.ack(T0 + 1.0, 1, 0..script.k).read(20.0, 1, Found::Nothing);
+        assert_eq!(script.status("P5"), Status::Broken, "{conduct}");
+    }
+}
