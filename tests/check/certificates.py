@@ -79,7 +79,7 @@ def certificates_have_a_third_and_verify(history):
         sets = _possible_stakes(history, call, certificate["header"]["slot"])
         if not any(_has_a_third(certificate, it) for it in sets):
             yield call, "its signers hold a third at most"
-    has_one_set = len({_stakes(it) for _, it in history.sets}) == 1
+    has_one_set = len({str(it.get("validators")) for _, it in history.sets}) == 1
     for call in history.answers("verify") if has_one_set else []:
         history.tally["verified"] += call["status"] == 200
         if (
