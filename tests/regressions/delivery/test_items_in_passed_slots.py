@@ -8,7 +8,6 @@ from rig import background, block, require
 
 
 @pytest.mark.bug("C220")
-@pytest.mark.open
 @pytest.mark.nightly
 def test_a_block_with_items_is_no_later_than_a_plain_one(network, trigger):
     """The links carry the whole block in 1.5 s, and in the control it is a plain one."""

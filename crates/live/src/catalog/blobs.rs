@@ -54,7 +54,7 @@ impl Catalog {
         self.blobs.get(&id)
     }
 
-    pub(super) fn blobs_of(&self, slot: Slot) -> impl Iterator<Item = &BlobRecord> {
+    pub fn blobs_of(&self, slot: Slot) -> impl Iterator<Item = &BlobRecord> {
         self.blobs.range(BlockId::in_slots(slot..=slot)).map(|(_, record)| record)
     }
 
@@ -165,9 +165,10 @@ impl Catalog {
         self.blobs.get_mut(&id).is_some_and(|it| !std::mem::replace(&mut it.is_rebuilt, true))
     }
 
-    /// Forgets the blobs that are no longer wanted, and returns the aliases that they had.
-    pub fn prune_blobs(&mut self, now: Time, members: &Membership) -> IndexSet {
-        let old = (self.blobs).extract_if(.., |_, blob| !members.still_wants(&blob.header));
+    /// Forgets the blobs that are no longer wanted, but for those of the `kept` slots. Returns the aliases that they had.
+    pub fn prune_blobs(&mut self, now: Time, members: &Membership, kept: &[Slot]) -> IndexSet {
+        let old = (self.blobs)
+            .extract_if(.., |id, it| !members.still_wants(&it.header) && !kept.contains(&id.slot));
         let aliases = old.map(|(_, record)| record.alias);
         aliases.inspect(|&alias| self.aliases.free(now, alias)).map(u32::from).collect()
     }

@@ -272,6 +272,6 @@ fn slices_of_many_proposers_leave_aliases_for_old_blocks_and_a_share_for_each_pr
     assert!(taken[0] == 500 && taken.iter().all(|&count| count >= 100), "{taken:?}");
 
     world.begin_slot(SLOT + 10);
-    world.catalog.prune_blobs(world.cx.now, &world.peers.members);
+    world.catalog.prune_blobs(world.cx.now, &world.peers.members, &[]);
     assert_eq!(stream(&mut world, 79, SLOT + 10), 500);
 }

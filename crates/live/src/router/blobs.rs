@@ -174,6 +174,12 @@ impl Live {
 
 /// Anybody's blobs.
 impl Live {
+    /// True if this slot's items, slices and drafts are still of use: it is live, or its block is still on its way.
+    pub fn keeps_blobs_of(&self, slot: Slot) -> bool {
+        self.peers.members.live_slots().contains(&slot)
+            || self.catalog.blobs_of(slot).next().is_some()
+    }
+
     /// Takes in a peer's header of a blob, and with a recipe that of its block.
     pub(super) fn admit_blob(&mut self, header: &Arc<BlobHeader>) -> Result<Alias, Refusal> {
         if let Some(known) = self.catalog.blob(header.id()) {

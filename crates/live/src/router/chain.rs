@@ -102,8 +102,9 @@ impl Live {
     }
 
     fn prune_blobs(&mut self) {
+        let outlasting = self.transfers.outlasting(self.cx.now, env!(self));
         self.transfers.prune(&mut self.cx, env!(self));
-        let aliases = self.catalog.prune_blobs(self.cx.now, &self.peers.members);
+        let aliases = self.catalog.prune_blobs(self.cx.now, &self.peers.members, &outlasting);
         self.forget_aliases(&aliases);
     }
 

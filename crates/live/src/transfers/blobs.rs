@@ -191,6 +191,11 @@ impl Transfers {
         }
     }
 
+    /// The past slots whose blobs are still of use.
+    pub fn outlasting(&self, now: Time, env: &Env) -> Vec<Slot> {
+        self.memory.outlasting(now, env)
+    }
+
     /// The chunks of a blob that are in memory.
     pub fn blob(&self, id: BlockId) -> Option<&super::Verified> {
         self.memory.get(id).map(Transfer::held)

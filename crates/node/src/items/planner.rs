@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use swell_codec::{Encoded, Pieces};
 use swell_protocol::MAX_ITEM_BLOBS;
 use swell_protocol::{
-    AheadError, BlockId, Calendar, Config, Event, Header, Input, Output, Slot, Swarm, live,
+    AheadError, BlockId, Config, Event, Header, Input, Output, Slot, Swarm, live,
 };
 
 use super::Batch;
@@ -140,7 +140,6 @@ struct Assembly<D> {
 pub struct Planner<D> {
     /// The blocks that travel in slices.
     pub streams: Streams,
-    calendar: Calendar,
     max_block_bytes: u64,
     max_ahead_bytes: u64,
     outgoing: BTreeMap<Slot, Outgoing>,
@@ -160,7 +159,6 @@ impl<D> Planner<D> {
     pub fn new(config: &Config) -> Self {
         Self {
             streams: Streams::new(config),
-            calendar: config.calendar(),
             max_block_bytes: config.max_block_bytes,
             max_ahead_bytes: config.max_block_bytes,
             outgoing: BTreeMap::new(),
@@ -335,7 +333,7 @@ impl<D> Planner<D> {
     /// The next work to start. Its result must come back through [`on_done`](Self::on_done).
     pub fn poll(&mut self, swarm: &Swarm) -> Option<Work<D>> {
         let current = swarm.slot();
-        self.expire(current);
+        self.expire(swarm);
         if let Some(work) = self.streams.poll(swarm) {
             return Some(Work::Stream(work));
         }
@@ -345,7 +343,7 @@ impl<D> Planner<D> {
         if self.is_cache_in_use {
             return None;
         }
-        let work = self.draft(current).or_else(|| self.forget(current)).or_else(|| self.send());
+        let work = self.draft(current).or_else(|| self.forget(swarm)).or_else(|| self.send());
         let work = work.or_else(|| {
             let nearest = self.incoming.keys().min_by_key(|&&slot| distance(current, slot))?;
             self.unpack(*nearest)
@@ -355,8 +353,8 @@ impl<D> Planner<D> {
     }
 
     /// Drops what is of slots whose blocks no longer travel the lanes.
-    fn expire(&mut self, current: Slot) {
-        let is_live = |slot: Slot| self.calendar.live(current).contains(&slot);
+    fn expire(&mut self, swarm: &Swarm) {
+        let (current, is_live) = (swarm.slot(), |slot| swarm.live().keeps_blobs_of(slot));
         self.assemblies.retain(|id, _| is_live(id.slot));
         self.incoming.retain(|&slot, _| is_live(slot));
         for (_, own) in self.outgoing.extract_if(.., |&slot, _| slot < current || !is_live(slot)) {
@@ -384,8 +382,8 @@ impl<D> Planner<D> {
         }
     }
 
-    fn forget(&mut self, current: Slot) -> Option<Work<D>> {
-        let is_over = |slot: &&Slot| !self.calendar.live(current).contains(*slot);
+    fn forget(&mut self, swarm: &Swarm) -> Option<Work<D>> {
+        let is_over = |slot: &&Slot| !swarm.live().keeps_blobs_of(**slot);
         let slot = *self.finished.first().or(self.stocked.iter().find(is_over))?;
         self.finished.remove(&slot);
         self.stocked.remove(&slot);

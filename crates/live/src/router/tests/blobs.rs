@@ -128,6 +128,29 @@ fn confirmed_items_are_not_sent_again_for_a_later_blob_having_failed() {
 }
 
 #[test]
+fn a_recipe_that_is_on_its_way_outlasts_its_slot() {
+    let block = Sample::new(SLOT, 8 * K);
+    let mut network = drafting(&block, 0);
+    let recipe = Some(Recipe { blob: blob(7, K).encoded, parity: 0 });
+    network.handle(P, Input::Hint { slot: SLOT, root: block.id().root, recipe, unused_bytes: 0 });
+    network.publish(P, &block);
+    while RECEIVERS
+        .into_iter()
+        .any(|node| network.swarm(node).catalog.recipe_of(block.id()).is_none())
+    {
+        network.run(ms(5));
+    }
+    assert!(!RECEIVERS.into_iter().any(|node| network.has(node, &block)));
+    network.begin_slot(SLOT + 5);
+    network.run(ms(2000));
+    for node in RECEIVERS {
+        assert!(network.has(node, &block) && in_blocks(piece_bytes(&network, node), &block) < 0.5);
+    }
+    network.begin_slot(SLOT + 6);
+    assert!(!network.swarm(2).keeps_blobs_of(SLOT));
+}
+
+#[test]
 fn while_blobs_fail_little_is_risked_on_them_and_the_block_goes_without_its_recipe() {
     let block = Sample::new(SLOT, 8 * K);
     let mut network = drafting(&block, 0);

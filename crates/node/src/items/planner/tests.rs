@@ -293,9 +293,9 @@ fn a_slots_items_are_forgotten_when_its_block_has_come_or_its_time_is_over() {
     let timing = Timing { verdict: Duration::from_millis(1), ..Timing::default() };
     rig.hear(Output::Event(Event::Available(id, timing)));
     assert_eq!(rig.work(0), ["forget 51"]);
-    rig.swarm.handle(rig.now, Input::Slot(SLOT + rig.planner.calendar.live(0).end()));
+    rig.swarm.handle(rig.now, Input::Slot(SLOT + rig.swarm.calendar().live(0).end()));
     assert!(rig.poll().is_none());
-    rig.swarm.handle(rig.now, Input::Slot(SLOT + rig.planner.calendar.live(0).end() + 1));
+    rig.swarm.handle(rig.now, Input::Slot(SLOT + rig.swarm.calendar().live(0).end() + 1));
     assert_eq!(rig.work(0), ["forget 50"]);
 }
 

@@ -148,7 +148,7 @@ impl Inbound {
         let key = (header.slot, header.proposer);
         if header.proposer == swarm.key() {
             self.all.remove(&key);
-        } else if swarm.calendar().live(swarm.slot()).contains(&header.slot) {
+        } else if swarm.live().keeps_blobs_of(header.slot) {
             self.all.entry(key).or_default().header.get_or_insert(*header);
         }
     }
@@ -198,8 +198,7 @@ impl Inbound {
     }
 
     pub(super) fn poll(&mut self, swarm: &Swarm) -> Option<Work> {
-        let live = swarm.calendar().live(swarm.slot());
-        self.all.retain(|(slot, _), _| live.contains(slot));
+        self.all.retain(|&(slot, _), _| swarm.live().keeps_blobs_of(slot));
         self.all.values_mut().find_map(|arrival| arrival.next_work(swarm.now()))
     }
 }
