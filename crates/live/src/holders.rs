@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
-use swell_codec::Root;
+use swell_codec::{Layout, Root};
 
 use crate::bucket::Bucket;
 use crate::cx::Cx;
@@ -31,6 +31,9 @@ const FIRST_WAVE_PEERS: usize = 8;
 /// budget of questions decides how soon an emptied node is ready.
 const BACKLOG: usize = 64;
 const BACKLOG_PEERS: usize = 2;
+/// While a node catches up, a whole block is first sought at one peer for each so many of its chunks. A link takes too few
+/// questions for more, and other blocks use the other links.
+const BACKLOG_CHUNKS: u32 = 64;
 /// A peer that did not answer, or whose claim failed, is asked again after this long.
 const ASK_AGAIN: Duration = Duration::from_millis(1500);
 /// However often it has been asked, and whatever it has said, it is asked again after this long while the lookup
@@ -102,6 +105,8 @@ pub(crate) struct HolderLookup {
     /// Whether every link has been asked.
     is_exhausted: bool,
     waves: u32,
+    /// What its first wave in a backlog has taken of the budget for whole blocks.
+    first_questions: usize,
     /// The waves that asked nobody, since no link had room.
     put_off: u32,
     /// Since when a wave for the whole block has found no budget, or no link with room.
@@ -132,6 +137,7 @@ impl HolderLookup {
             rooms_given_up: 0,
             is_exhausted: false,
             waves: 0,
+            first_questions: 0,
             put_off: 0,
             passed_over_at: None,
             lacks_budget: false,
@@ -290,6 +296,8 @@ pub(crate) struct Holders {
     /// This one counts wire bytes, and the others count questions.
     overdue_budget: Bucket,
     blob_budget: Bucket,
+    /// When a lookup last brought a client its block, if that was within [`ASK_AGAIN`].
+    found_at: Option<Time>,
 }
 
 impl Holders {
@@ -298,6 +306,7 @@ impl Holders {
         Self {
             lookups: BTreeMap::new(),
             roomy: Default::default(),
+            found_at: None,
             urgent_budget: Bucket::new(URGENT_QUESTIONS_PER_S, burst),
             custody_budget: Bucket::new(CUSTODY_QUESTIONS_PER_S, burst),
             blob_budget: Bucket::new(BLOB_QUESTIONS_PER_S, burst),
@@ -321,13 +330,34 @@ impl Holders {
         self.lookups.get(&root)
     }
 
+    /// True if clients wait for many blocks, and get them. Otherwise the many lookups may be of rare blocks, or of none.
+    pub fn is_catching_up(&self) -> bool {
+        self.lookups.len() > BACKLOG && self.found_at.is_some()
+    }
+
+    /// How many holders are worth finding for this whole block, given the `usual` number.
+    pub fn worth_finding(&self, layout: Layout, usual: usize) -> usize {
+        let in_backlog = layout.k().div_ceil(BACKLOG_CHUNKS) as usize;
+        if self.is_catching_up() { usual.min(in_backlog) } else { usual }
+    }
+
+    /// A client's root has its verdict. The budget is for roots that may not exist, so it gets this one's first wave back.
+    pub fn on_found(&mut self, now: Time, root: Root) {
+        if let Some(lookup) = self.lookups.get_mut(&root) {
+            self.found_at = Some(now);
+            self.urgent_budget.refund(std::mem::take(&mut lookup.first_questions));
+        }
+    }
+
     /// Keeps up the lookup of a block, and widens it if it is short of holders.
     pub fn seek(&mut self, cx: &mut Cx, label: &Label, seek: Seek, peers: &mut Peers) {
         let now = cx.now;
         if seek.is_short {
             self.give_room(now, label.id().root, seek.is_urgent);
         }
-        let is_backlog = !seek.is_urgent && self.lookups.len() > BACKLOG;
+        let is_backlog =
+            if seek.is_urgent { self.is_catching_up() } else { self.lookups.len() > BACKLOG };
+        let worth = self.worth_finding(label.commitment().layout(), usize::MAX);
         let lookup =
             self.lookups.entry(label.id().root).or_insert_with(|| HolderLookup::new(now, label));
         lookup.ends_at = now + LINGER;
@@ -374,11 +404,23 @@ impl Holders {
         let room = cx.repair.room(now, kind).map(|it| it.max(BACKLOG_PEERS));
         let ask = |&peer: &PeerId| peers.links.try_ask(cx, peer, question.clone(), seek.is_urgent);
         let is_brief = (is_backlog || !label.is_block()) && lookup.waves == 0;
-        let most = if is_brief { BACKLOG_PEERS } else { first_wave << lookup.waves.min(2) };
+        let is_for_client = is_brief && seek.is_urgent && label.is_block();
+        let most = if is_for_client {
+            // The proposer is asked for chunks only as a last resort.
+            unasked.sort_by_key(|&peer| peers.members.key_of(peer) == label.proposer());
+            worth.min(first_wave)
+        } else if is_brief {
+            BACKLOG_PEERS
+        } else {
+            first_wave << lookup.waves.min(2)
+        };
         let most = room.map_or(most, |room| room.min(most));
         let asked = Vec::from_iter(unasked.iter().copied().filter(ask).take(most));
         cx.repair.spend(now, kind, asked.len());
         budget.spend(now, price * asked.len());
+        if is_for_client && !is_spent {
+            lookup.first_questions = asked.len();
+        }
         // A peer that was asked as a lead has had the first wave.
         let is_wave = !asked.is_empty() || (lookup.waves == 0 && !lookup.asked.is_empty());
         lookup.waves += u32::from(is_wave);
@@ -422,8 +464,11 @@ impl Holders {
         is_urgent: bool,
         peers: &mut Peers,
     ) {
+        let worth = self.worth_finding(label.commitment().layout(), usize::MAX);
         let lookup =
             self.lookups.entry(label.id().root).or_insert_with(|| HolderLookup::new(cx.now, label));
+        let is_asked = |&lead: &u32| lookup.asked.contains_key(&PeerId(lead));
+        let is_urgent = is_urgent && lookup.leads.iter().filter(is_asked).count() < worth;
         lookup.leads.insert(peer.0);
         let has_claimed = lookup.whole_holders().any(|holder| holder == peer);
         match lookup.asked.get_mut(&peer) {
@@ -511,6 +556,7 @@ impl Holders {
     /// Ends the lookups that nobody is interested in.
     pub fn tend(&mut self, now: Time) {
         self.lookups.retain(|_, lookup| now < lookup.ends_at);
+        self.found_at.take_if(|at| now - *at > ASK_AGAIN);
         for roomy in &mut self.roomy {
             roomy.retain(|(root, _)| self.lookups.contains_key(root));
         }

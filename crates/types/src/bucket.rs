@@ -65,6 +65,11 @@ impl Bucket {
         self.free_at = self.free_at.max(now.before(self.depth)) + cost;
     }
 
+    /// Gives back `units` that were spent.
+    pub fn refund(&mut self, units: usize) {
+        self.free_at = self.free_at.before(Duration::from_secs_f64(units as f64 / self.rate));
+    }
+
     /// Takes `units` unless the bucket is in debt, and says whether it did.
     pub fn try_spend(&mut self, now: Time, units: usize) -> bool {
         let is_free = self.free_at <= now;

@@ -59,6 +59,20 @@ fn margins_do_not_take_the_link_of_a_node_that_catches_up() {
     beside_fast_links(2, text).holds(&["P2a", "P2c"]);
 }
 
+/// A block may take 12 s, and what 8% of the link needs for it and for those before it.
+#[test]
+fn a_backlog_at_two_thirds_load_comes_in_order() {
+    let text = "node = { slot_s = 0.5 }
+        blocks = { count = 56, size_mb = 0.21 }
+        events = [{ at_s = 4, for_s = 4, do = 'kill', who = { list = [4] } }]";
+    let outcome = beside_fast_links(2, text).breaks_at_most(&["P2c"]);
+    let waits = Vec::from_iter((8..16).map(|block| outcome.held_at(4, block).unwrap() - 8.0));
+    assert!(waits[7] > 12.0, "the link had room: {waits:?}");
+    let block_s = 0.21 * 8.0 / (0.08 * 5.0);
+    let is_in_time = |(wait, place): (&f64, u8)| *wait < 12.0 + f64::from(place) * block_s;
+    assert!(waits.iter().zip(1..).all(is_in_time), "{waits:?}");
+}
+
 #[test]
 fn a_flood_that_just_fills_the_slow_links_stays_behind_honest_blocks() {
     let text = "node = { slot_s = 1 }

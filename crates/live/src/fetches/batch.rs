@@ -1,7 +1,7 @@
 //! The fetches that one plan starts together.
 //!
 //! A node must catch up much faster than blocks are published, however small and many those are. So a plan starts as
-//! many fetches as a slot has proposers, as far as the downlink carries them in a tick and their holders take requests.
+//! many fetches as the downlink carries in a tick, and as their holders take requests for.
 
 use rustc_hash::FxHashMap;
 use swell_codec::{Commitment, Root};
@@ -11,7 +11,6 @@ use crate::timing::TICK;
 use crate::transfers::{Env, MAX_OPEN_REQUESTS};
 
 pub(super) struct Batch {
-    blocks_left: usize,
     bytes_left: u64,
     /// For each holder, the fetches under way that may ask it.
     open: FxHashMap<PeerId, usize>,
@@ -21,7 +20,6 @@ impl Batch {
     /// An empty batch, beside the fetches of the roots that are `coming`.
     pub fn new(coming: impl Iterator<Item = Root>, env: &Env) -> Self {
         let mut batch = Self {
-            blocks_left: env.peers.members.max_proposers(),
             bytes_left: (env.peers.capacity.downlink() * TICK.as_secs_f64()) as u64,
             open: FxHashMap::default(),
         };
@@ -31,13 +29,10 @@ impl Batch {
 
     pub fn has_room(&self, block: Commitment, env: &Env) -> bool {
         let is_free = |peer| self.open.get(&peer).is_none_or(|&open| open < MAX_OPEN_REQUESTS);
-        self.blocks_left > 0
-            && block.layout().block_bytes() <= self.bytes_left
-            && holders(block.root(), env).all(is_free)
+        block.layout().block_bytes() <= self.bytes_left && holders(block.root(), env).all(is_free)
     }
 
     pub fn add(&mut self, block: Commitment, env: &Env) {
-        self.blocks_left = self.blocks_left.saturating_sub(1);
         self.bytes_left = self.bytes_left.saturating_sub(block.layout().block_bytes());
         self.count_requests(block.root(), env);
     }

@@ -7,6 +7,7 @@
 //! [`Signal::Fetch`](crate::signal::Signal::Fetch). Custody bounds the number of orders.
 
 mod batch;
+mod expiry;
 mod goal;
 mod plan;
 
@@ -15,12 +16,13 @@ use std::time::Duration;
 
 use swell_codec::Root;
 
+use self::expiry::Expiry;
 use crate::cx::Cx;
 use crate::label::Label;
 use crate::seam::{Fetch, Goal, Priority, Progress, Report};
 use crate::timing::OVERDUE;
-use crate::transfers::{Env, Transfers};
-use crate::{IndexSet, PeerId, Time};
+use crate::transfers::{Env, Rank, Transfers};
+use crate::{IndexSet, PeerId, Slot, Time};
 
 /// News that could start a fetch is acted on no more often than this, since peers can cause it.
 const PLAN_GAP: Duration = Duration::from_millis(10);
@@ -32,6 +34,8 @@ const MISSED_AFTER: Duration = Duration::from_secs(2);
 struct Attempts {
     count: u32,
     last_at: Time,
+    /// When the one before the last began.
+    previous_at: Time,
     /// The most chunks that this node has had at once. Claims do not count, since they may be false.
     most_checked: u32,
 }
@@ -59,11 +63,26 @@ impl Order {
             _ => None,
         }
     }
+
+    /// Its position in the line, if the last of its attempts that failed began at this time. The root counts as asked
+    /// for again then, or roots that liars claim and never send would stay at the front.
+    fn rank(&self, failed_at: Time) -> Rank {
+        let client = |at: Time| Rank::Client { asked_at: at.max(failed_at), slot: self.slot() };
+        self.since().map_or(Rank::Unrequested, client)
+    }
+
+    /// A root with no header counts as the last to expire.
+    fn slot(&self) -> Slot {
+        self.fetch.header.map_or(Slot::MAX, |header| header.slot)
+    }
 }
 
 pub(crate) struct Fetches {
     orders: BTreeMap<Root, Order>,
     is_waiting_for_room: bool,
+    /// The first client's root that the last plan could have started but for the downlink.
+    next: Option<Root>,
+    expiry: Expiry,
     planned_at: Time,
     plan_at: Time,
 }
@@ -84,8 +103,28 @@ impl Fetches {
     }
 
     /// Since when a client has waited for this root.
-    pub fn since(&self, root: Root) -> Option<Time> {
+    fn since(&self, root: Root) -> Option<Time> {
         self.orders.get(&root)?.since()
+    }
+
+    /// The position in the line of a root that is being fetched.
+    pub fn rank(&self, root: Root) -> Rank {
+        self.orders.get(&root).map_or(Rank::Unrequested, |it| it.rank(it.attempts.previous_at))
+    }
+
+    /// The position in the line of the first client's root that waits for the downlink.
+    pub fn next(&self) -> Option<Rank> {
+        self.orders.get(&self.next?).map(|order| self.rank_to_start(order))
+    }
+
+    fn rank_to_start(&self, order: &Order) -> Rank {
+        order.rank(if self.is_doomed(order.root()) { Time::NEVER } else { order.attempts.last_at })
+    }
+
+    /// True if a client's root would [expire](expiry) before a fetch that began now had brought it.
+    pub fn is_doomed(&self, root: Root) -> bool {
+        let is_doomed = |it: &Order| it.since().is_some() && self.expiry.is_doomed(it.slot());
+        self.orders.get(&root).is_some_and(is_doomed)
     }
 
     /// True if a client waits for this root.
@@ -114,6 +153,8 @@ impl Fetches {
         Self {
             orders: BTreeMap::new(),
             is_waiting_for_room: false,
+            next: None,
+            expiry: Expiry::default(),
             planned_at: Time::ZERO,
             plan_at: Time::NEVER,
         }
@@ -136,6 +177,16 @@ impl Fetches {
     pub fn remove(&mut self, root: Root) {
         self.orders.remove(&root);
         self.wake();
+    }
+
+    /// A root has its verdict. A follower says when it `began` to fetch it, since no plan has started that.
+    pub fn on_verdict(&mut self, now: Time, root: Root, began: Option<Time>) {
+        if let Some(order) = self.orders.get(&root).filter(|it| it.since().is_some())
+            && let Some(at) = began.or((order.attempts.count > 0).then_some(order.attempts.last_at))
+        {
+            self.expiry.on_fetched(now - at);
+        }
+        self.remove(root);
     }
 
     /// These chunks of a root are now stored. That ends an order which has brought them all.
@@ -166,8 +217,10 @@ impl Fetches {
     }
 
     /// Plans again if a fetch was waiting for room, and there may be some.
-    pub fn on_tick(&mut self, transfers: &Transfers) {
-        if self.is_waiting_for_room && transfers.has_window_to_fetch() {
+    pub fn on_tick(&mut self, now: Time, transfers: &Transfers) {
+        let may_rescue = transfers.has_window_for_overdue()
+            && self.next.is_some_and(|root| self.is_overdue(now, root));
+        if may_rescue || (self.is_waiting_for_room && transfers.has_window_to_fetch()) {
             self.wake();
         }
     }

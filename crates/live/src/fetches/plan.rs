@@ -1,8 +1,8 @@
 //! The choice of the orders that start next.
 //!
-//! Clients come first, in order of asking, and then repair, newest first. One plan starts one [`Batch`] of transfers from peers,
-//! since the downlink's window shows whether it has room for more only after those have asked for their
-//! chunks. Orders for relays need no place among these: they are loans.
+//! Clients come first, by their [`Rank`]. Repair follows, newest first, since those blocks are owed for longest.
+//! One plan starts one [`Batch`] of transfers from peers, since the downlink's window shows whether it has room for more only
+//! after those have asked for their chunks. Orders for relays need no place among these: they are loans.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -17,8 +17,8 @@ use crate::cx::Cx;
 use crate::seam::{Goal, Priority};
 use crate::signal::{Seek, Signal};
 use crate::timing::OVERDUE;
-use crate::transfers::{Applicant, Env, Place, Places, Transfers};
-use crate::{BlockId, IndexSet, PeerId, Time};
+use crate::transfers::{Applicant, Env, Place, Places, Rank, Transfers};
+use crate::{BlockId, IndexSet, PeerId, Slot, Time};
 
 /// A fetch that failed is tried again after this long, and twice as long each time.
 pub(super) const FIRST_RETRY: Duration = Duration::from_millis(500);
@@ -33,8 +33,10 @@ impl Fetches {
     pub fn plan(&mut self, cx: &mut Cx, transfers: &Transfers, env: &Env) {
         self.planned_at = cx.now;
         self.plan_at = Time::NEVER;
-        self.is_waiting_for_room = false;
+        (self.is_waiting_for_room, self.next) = (false, None);
         self.orders.values_mut().for_each(|order| order.is_queued = false);
+        let wanted = self.orders.values().filter(|it| it.since().is_some()).map(Order::slot);
+        self.expiry.review(cx.now, &env.peers.members, &Vec::from_iter(wanted));
         let waiting = self.waiting(transfers, env);
         if waiting.is_empty() {
             return;
@@ -43,7 +45,7 @@ impl Fetches {
 
         let mut may_start = transfers.has_window_to_fetch();
         let mut may_rescue = transfers.has_window_for_overdue();
-        let (mut may_read, mut may_pass) = (true, true);
+        let mut may_read = true;
         let mut batch = None;
         let mut places = transfers.places(cx.now, |root| self.is_requested(root));
         for root in waiting {
@@ -60,18 +62,19 @@ impl Fetches {
             let holders = if may_start { 0 } else { transfers.holders_sought() };
             let Some(goal) = order.pursue(cx, holders, env) else { continue };
             let commitment = order.fetch.commitment;
-            let is_passed =
-                may_pass && order.since().is_some_and(|it| transfers.has_been_passed(it));
             let has_window = may_start
-                || ((may_rescue || is_passed) && self.is_overdue(cx.now, root))
+                || (may_rescue && self.is_overdue(cx.now, root))
                 || batch.as_ref().is_some_and(|it: &Batch| it.has_room(commitment, env));
+            if !has_window && order.since().is_some() {
+                self.next.get_or_insert(root);
+            }
             if has_window && self.try_start(cx, root, goal, &mut places, env) {
                 if may_start {
                     let is_coming = |&root: &Root| !transfers.unfinished(root).is_empty();
                     batch = Some(Batch::new(self.orders.keys().copied().filter(is_coming), env));
                 }
                 batch.iter_mut().for_each(|batch| batch.add(commitment, env));
-                (may_start, may_rescue, may_pass) = (false, false, false);
+                (may_start, may_rescue) = (false, false);
             } else {
                 self.queue(root);
             }
@@ -88,13 +91,15 @@ impl Fetches {
     /// The roots that no transfer is bringing, in the order in which they may start.
     fn waiting(&self, transfers: &Transfers, env: &Env) -> Vec<Root> {
         let is_coming = |it: &Order| transfers.is_root_under_way(it.root(), it.since().is_some());
+        let is_on_offer = |root| {
+            env.holders.is_catching_up()
+                || env.holders.get(root).is_some_and(|it| !it.offered().is_empty())
+        };
         let own =
             self.orders.values().filter(|it| !matches!(it.fetch.priority, Priority::Relay(_)));
         let mut waiting = Vec::from_iter(own.filter(|order| !is_coming(order)));
         waiting.sort_by_cached_key(|order| {
             let (root, since, attempts) = (order.root(), order.since(), order.attempts);
-            // A client's fetch that has failed goes to the end of the line, and moves up as any other.
-            let turn = since.map(|since| since.max(attempts.last_at));
             // Repair has few questions to spend, and roots that nobody has must not take them all.
             let lookup = env.holders.get(root).filter(|_| since.is_none());
             let waves = match lookup {
@@ -103,7 +108,14 @@ impl Fetches {
             };
             let (is_remote, slot) =
                 (!env.stock.can_rebuild(root), order.fetch.header.map(|it| it.slot));
-            (since.is_none(), is_remote, waves, turn, attempts.count, Reverse(slot))
+            let rank = match self.rank_to_start(order) {
+                // Until a root is on offer, its rank decides only when it is sought. The newest is likeliest to have a holder.
+                Rank::Client { asked_at, slot } if !is_on_offer(root) => {
+                    Rank::Client { asked_at, slot: Slot::MAX - slot }
+                }
+                rank => rank,
+            };
+            (since.is_none(), is_remote, rank, waves, attempts.count, Reverse(slot))
         });
         waiting.into_iter().map(Order::root).collect()
     }
@@ -133,7 +145,7 @@ impl Fetches {
         leaving.into_iter().for_each(|id| cx.raise(Signal::MakeWay(id)));
         let attempts = &mut order.attempts;
         attempts.count += 1;
-        attempts.last_at = cx.now;
+        attempts.previous_at = std::mem::replace(&mut attempts.last_at, cx.now);
         debug!(?root, is_whole = goal == Goal::Block, attempts.count, "a fetch starts");
         cx.raise(Signal::Fetch(root, goal));
         self.wake();
@@ -150,6 +162,7 @@ impl Order {
         let whole = (has_failed && is_block_reachable(&self.fetch, env)).then_some(Goal::Block);
         let goal = whole.or_else(|| reachable_goal(&self.fetch, env));
         let found = env.holders.get(root).map_or(0, |lookup| lookup.whole_holders().count());
+        let holders = env.holders.worth_finding(self.fetch.commitment.layout(), holders);
         // After a failure the claims are in doubt, so the lookup goes on.
         let is_short = goal.is_none() || (is_urgent && found < holders) || attempts.count > 0;
         cx.raise(Signal::Seek(BlockId::of_root(root), Seek { is_urgent, is_short }));

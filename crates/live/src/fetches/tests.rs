@@ -25,7 +25,10 @@ fn seeks(effects: &Effects) -> Vec<(bool, bool)> {
 
 impl Rig {
     fn new() -> Self {
-        let mut world = World::new(16);
+        // The downlink carries one block in a tick, so that each plan starts one.
+        let remembered = Some(crate::LinkRates { up: 1e6, down: 6e4 });
+        let config = crate::Config { remembered, ..config(ME) };
+        let mut world = World::with(config, epoch(validators(0..16)), SLOT);
         world.link([HOLDER]);
         Self {
             transfers: Transfers::new(&world.config, &Default::default()),
@@ -164,8 +167,41 @@ fn clients_go_first_in_order_of_asking_and_then_custody_newest_first_one_at_a_ti
         assert_eq!(rig.orders.deadline(), rig.world.now() + PLAN_GAP);
     }
     assert_eq!(fetches(&rig.plan()), []);
-    rig.orders.on_tick(&rig.transfers);
+    rig.orders.on_tick(rig.world.now(), &rig.transfers);
     assert_eq!(rig.orders.deadline(), Time::NEVER);
+}
+
+#[test]
+fn roots_that_were_asked_for_together_start_in_the_order_in_which_they_expire() {
+    let mut rig = Rig::new();
+    for slot in [OLD + 1, OLD + 2, OLD] {
+        rig.request(header(slot));
+        rig.offer(header(slot), set(0..64));
+    }
+    rig.world.wait(NANO);
+    for slot in OLD..OLD + 3 {
+        assert_eq!(pick!(fetches(&rig.plan()), (slot, _) => *slot), [slot]);
+    }
+}
+
+#[test]
+fn a_root_that_cannot_come_in_time_goes_last_once_another_has_expired() {
+    for has_lost_one in [false, true] {
+        let mut rig = Rig::new();
+        let members = &rig.world.peers.members;
+        let (oldest, slot_time) =
+            (members.calendar().oldest_for_clients(SLOT), members.slot_duration());
+        rig.orders.expiry.on_fetched(8 * slot_time);
+        for slot in [oldest + 1, OLD] {
+            rig.request(header(slot));
+            rig.offer(header(slot), set(0..64));
+        }
+        if has_lost_one {
+            rig.request(header(oldest - 1));
+        }
+        let first = header(if has_lost_one { OLD } else { oldest + 1 }).id().root;
+        assert_eq!(pick!(rig.plan().signals, Signal::Fetch(root, _) => *root), [first]);
+    }
 }
 
 #[test]
@@ -179,10 +215,10 @@ fn a_fetch_that_waits_for_the_window_is_planned_when_there_is_room() {
     let effects = rig.plan();
     assert_eq!(fetches(&effects), []);
     assert_eq!(seeks(&effects), [(true, true)], "meanwhile it looks for more holders");
-    rig.orders.on_tick(&rig.transfers);
+    rig.orders.on_tick(rig.world.now(), &rig.transfers);
     assert_eq!(rig.orders.deadline(), Time::NEVER);
     rig.world.call(|cx, env| rig.transfers.tick(cx, |_| true, env));
-    rig.orders.on_tick(&rig.transfers);
+    rig.orders.on_tick(rig.world.now(), &rig.transfers);
     assert_eq!(rig.orders.deadline(), START + PLAN_GAP);
 }
 

@@ -141,6 +141,11 @@ impl Follower {
         self.arrival(root).map(|arrival| &arrival.held)
     }
 
+    /// When this old block began to be fetched.
+    pub fn ordered_at(&self, root: Root) -> Option<Time> {
+        self.arrival(root).filter(|it| it.reason == Reason::Ordered).map(|it| it.began_at)
+    }
+
     /// The live blocks that are coming, or wait for their turn at their proposer. An announcement alone is not enough: a
     /// source outside the validator set gets no block until custody has it search.
     pub fn arriving(&self) -> impl Iterator<Item = Root> {

@@ -39,6 +39,11 @@ impl Live {
             || self.follower.held(root).is_some_and(is_enough)
     }
 
+    /// The bytes of a root's chunks that are in memory.
+    pub fn gathered_bytes(&self, root: Root) -> u64 {
+        self.follower.held(root).or_else(|| self.transfers.held(root)).map_or(0, Verified::bytes)
+    }
+
     /// True if neither memory nor custody can give this root's verdict.
     pub(super) fn lacks(&self, root: Root) -> bool {
         !self.stock.can_rebuild(root)

@@ -120,7 +120,7 @@ impl Live {
         self.ask_for_slices();
         let is_overdue = |root| self.fetches.is_overdue(now, root);
         self.transfers.review_overdue(&mut self.cx, is_overdue, env!(self));
-        self.transfers.review_line(|root| self.fetches.since(root));
+        self.transfers.review_line(|root| self.fetches.rank(root), self.fetches.next());
         self.transfers.review_scarce(|root| self.fetches.is_scarce(now, root, env!(self)));
         let is_busy =
             self.transfers.tick(&mut self.cx, |root| self.fetches.is_requested(root), env!(self))
@@ -131,7 +131,7 @@ impl Live {
         self.timers.tick_at = if is_busy { now + TICK } else { Time::NEVER };
         self.route();
         self.read_for_follower();
-        self.fetches.on_tick(&self.transfers);
+        self.fetches.on_tick(now, &self.transfers);
     }
 
     /// How long the present tick has been due.

@@ -156,7 +156,9 @@ impl Live {
     pub(super) fn find_at_upstreams(&mut self) {
         self.follow_queued();
         let orders = self.fetches.iter().map(|fetch| (fetch.commitment.root(), fetch));
-        let lacking = BTreeMap::from_iter(orders.filter(|&(root, _)| self.lacks(root)));
+        let has_hope = |root| !self.fetches.is_doomed(root) || self.follower.held(root).is_some();
+        let lacking =
+            BTreeMap::from_iter(orders.filter(|&(root, _)| self.lacks(root) && has_hope(root)));
         self.follower.find(&self.cx, lacking);
     }
 

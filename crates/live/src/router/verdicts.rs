@@ -41,7 +41,11 @@ impl Live {
 
     pub(super) fn report_verdict(&mut self, verdict: &Verdict, timing: Timing) {
         let commitment = commitment_of(verdict);
-        self.fetches.remove(commitment.root());
+        if self.fetches.is_requested(commitment.root()) {
+            self.holders.on_found(self.cx.now, commitment.root());
+        }
+        let began = self.follower.ordered_at(commitment.root());
+        self.fetches.on_verdict(self.cx.now, commitment.root(), began);
         self.follower.end(&self.cx, commitment.root());
         self.cx.report(Report::Verdict(commitment, verdict.clone(), timing));
     }

@@ -142,7 +142,7 @@ impl Transfers {
         let live = || self.memory.iter().filter(|it| it.is_live() && it.has_quota());
         let late = OVERDUE.max(2 * env.peers.members.slot_duration());
         let pause = self.pause(now, env).unwrap_or(usual_delay(env));
-        let has_old = self.in_line().next().is_some() && pause <= DEADLINE;
+        let has_old = self.line.has_client(&self.memory) && pause <= DEADLINE;
         live().any(|it| has_old || (it.fetcher().is_some() && it.age(now) > late))
             && self.memory.iter().all(|it| !it.is_contested())
     }

@@ -13,6 +13,7 @@ use super::Transfers;
 use super::downlink::{Room, wire_cost};
 use super::env::Env;
 use super::fetcher::Fetcher;
+use super::inflow::missing;
 use super::line::is_old_fetch;
 use super::quota::WIRE_COST;
 use super::scheduler::{DEADLINE, pace, time_at};
@@ -40,7 +41,10 @@ const LEAST_RATE: f64 = 64e3;
 const FULL: f64 = 0.97;
 const SLOT_TIME: Duration = Duration::from_millis(1500);
 /// So many old blocks share the window in equal parts. If all did, a backlog on a slow link would be fetched all at once.
-pub(super) const MAX_SHARING: usize = 4;
+const MAX_SHARING: usize = 4;
+/// A block takes turns of so many ticks with those ahead of it, if each of them lacks so many times as much.
+const TURN_TICKS: usize = 8;
+const MUCH_MORE: f64 = 2.0;
 
 /// True if nothing queues or is dropped in front of the downlink.
 pub(super) fn is_clear(capacity: &Capacity) -> bool {
@@ -108,9 +112,9 @@ impl Transfers {
     ///
     /// A rescue's trials take none of the window, so that can seem free on a full link. If a whole backlog started then,
     /// each block would be starved by the others, and be rescued too. So they start no faster than the window carries them.
-    pub(super) fn is_overbooked(&self, now: Time, window_bytes: usize, last: &[Alias]) -> bool {
+    pub(super) fn is_overbooked(&self, now: Time, window_bytes: usize, later: &[Alias]) -> bool {
         let old =
-            || self.memory.iter().filter(|it| is_old_fetch(it) && !last.contains(&it.alias()));
+            || self.memory.iter().filter(|it| is_old_fetch(it) && !later.contains(&it.alias()));
         let owed_bytes = |it: &Transfer| {
             let requests = it.fetcher().into_iter().flat_map(Fetcher::requests);
             requests.map(|(_, chunks)| chunks as usize).sum::<usize>()
@@ -132,10 +136,26 @@ impl Transfers {
             let since = transfer.fetcher().and_then(Fetcher::overdue_since);
             since.is_some_and(|since| (now - since).as_secs_f64() >= TIME_LEFT_S)
         };
-        let old = || self.in_line().filter(|(_, t)| t.has_backstop() && !last.contains(&t.alias()));
-        let latest = old().rfind(|(_, t)| has_had_time(t)).map(|(asked_at, _)| asked_at);
-        let due = old().filter(|&(asked_at, t)| Some(asked_at) < latest || has_had_time(t));
+        let front = || self.line.front(&self.memory);
+        let old = || front().filter(|(_, t)| t.has_backstop() && !last.contains(&t.alias()));
+        let latest = old().filter(|(_, t)| has_had_time(t)).map(|(rank, _)| rank).max();
+        let due = old().filter(|&(rank, t)| Some(rank) < latest || has_had_time(t));
         due.take(MAX_SHARING).map(|(_, transfer)| transfer.alias()).collect()
+    }
+
+    /// Those of the `sharing` blocks that leave the least rate to a later one at this tick. That rate goes by the line, so
+    /// the first block comes before it expires. But a long decoy must not keep a short block waiting, so those take turns.
+    pub(super) fn kept_from_least_rate(&self, sharing: &[Alias]) -> Vec<Alias> {
+        let mut least = f64::INFINITY;
+        let is_much_shorter = |&at: &usize| {
+            let lacks = self.memory.by_alias(sharing[at]).map_or(0.0, |it| missing(it.held()));
+            let ahead = least;
+            least = least.min(lacks);
+            MUCH_MORE * lacks <= ahead
+        };
+        let takers = Vec::from_iter((0..sharing.len()).filter(is_much_shorter));
+        let taker = takers.get(self.ticks / TURN_TICKS % takers.len().max(1));
+        sharing[..taker.copied().unwrap_or(0)].to_vec()
     }
 
     /// The least rate of all overdue blocks together, where live ones leave the `spare` share of the downlink.

@@ -61,8 +61,6 @@ const LOADED_PATIENCE: Duration = Duration::from_secs(6);
 const MAX_SEEKERS: usize = 3;
 /// A late block that gains nothing for this long is not queued, unless one that came before it gains.
 const STARVED_AFTER: Duration = Duration::from_secs(1);
-/// Blocks that have been overdue longest take turns of so many ticks at their least rate.
-const TURN_TICKS: usize = 8;
 /// The most that a backlog adds to timers. Liars' blocks can feign one.
 const MAX_LAG: Duration = Duration::from_secs(3);
 /// If the window has room for this long, no further fetch is waiting for it: one starts in two ticks.
@@ -243,7 +241,7 @@ impl Transfers {
         let old_bytes = (spare * full).max(overdue_rate * window_s) as usize;
         let mut starved = self.longest_overdue(now, &last);
         // The budget does not limit live blocks, so they need no turn at its least rate.
-        let served = starved.get(self.ticks / TURN_TICKS % starved.len().max(1)).copied();
+        let waiting = self.kept_from_least_rate(&starved);
         let live = self.memory.iter().filter(|t| t.is_live() && t.is_overdue());
         starved.extend(live.map(Transfer::alias));
         let starved_part = old_bytes / starved.len().max(1);
@@ -265,12 +263,13 @@ impl Transfers {
         };
         let clients_wait = self.memory.iter().any(|t| is_awaited(&t));
         let is_yielding = old_window.is_yielding;
+        let later = [self.line.back(), last.clone()].concat();
         let turn_of = |alias| match starved.contains(&alias) {
             true => WindowTurn::Starved,
-            false if last.contains(&alias) => WindowTurn::Last,
+            false if later.contains(&alias) => WindowTurn::Last,
             false => WindowTurn::Usual,
         };
-        let positions = self.positions_by_line();
+        let positions = self.line.positions(&self.memory);
         for turn in [WindowTurn::Starved, WindowTurn::Usual, WindowTurn::Last] {
             for &position in &positions {
                 let transfer = self.memory.at_mut(position);
@@ -300,7 +299,7 @@ impl Transfers {
                     transfer.tick(cx, None, env);
                     continue;
                 };
-                let is_served = turn != WindowTurn::Starved || served == Some(alias);
+                let is_served = !waiting.contains(&alias);
                 let tokens = match transfer.has_backstop() {
                     _ if transfer.is_live() => f64::INFINITY,
                     true if !is_rationed => f64::INFINITY,
@@ -321,9 +320,9 @@ impl Transfers {
             } else if turn == WindowTurn::Usual {
                 let has_tokens = |is_overdue| self.budget.tokens(is_overdue) > 0.0;
                 // A downlink that leaves out blocks would otherwise spread its least rate over them all, and finish none.
-                let has_place = !self.is_leaving_out() || self.in_line().nth(1).is_none();
+                let has_place = !self.is_leaving_out() || self.line.front(&self.memory).count() < 2;
                 let is_free = has_place && old_window.bytes >= old_bytes / 4;
-                self.room = match is_free && !self.is_overbooked(now, old_bytes, &last) {
+                self.room = match is_free && !self.is_overbooked(now, old_bytes, &later) {
                     true if has_tokens(false)
                         && !is_paused
                         && old_window.bytes >= PACKET_CHUNK_BYTES =>
@@ -361,6 +360,7 @@ enum WindowTurn {
     /// Those that have been overdue longest, each with an equal part.
     Starved,
     Usual,
+    /// Those that keep no other block from starting.
     Last,
 }
 

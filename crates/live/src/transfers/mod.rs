@@ -58,6 +58,8 @@ pub(crate) use self::feeds::{Pick, Tuning as FeedTuning};
 pub(crate) use self::fetcher::{Tuning as FetcherTuning, is_slow_for};
 use self::horizon::Horizon;
 pub(crate) use self::horizon::Tuning as HorizonTuning;
+use self::line::Line;
+pub(crate) use self::line::Rank;
 pub(crate) use self::memory::{Applicant, Place, Places};
 use self::memory::{LIVE_FOR, Memory, Use};
 use self::outage::Presence;
@@ -110,8 +112,7 @@ pub(crate) struct Transfers {
     budget: Budget,
     /// The overdue blocks that everybody seeks, and that only one peer claims.
     scarce: Vec<Root>,
-    /// The old blocks that clients wait for, and since when, in that order.
-    line: Vec<(Time, Alias)>,
+    line: Line,
     horizon: Horizon,
     delays: Delays,
     presence: Presence,
@@ -142,7 +143,7 @@ impl Transfers {
             window_full_at: Time::ZERO,
             budget: Budget::default(),
             scarce: Vec::new(),
-            line: Vec::new(),
+            line: Line::default(),
             horizon: Horizon::default(),
             delays: Delays::default(),
             presence: Presence::default(),

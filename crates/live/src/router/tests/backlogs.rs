@@ -173,3 +173,16 @@ fn the_block_that_was_asked_for_first_does_not_wait_for_those_that_were_found_so
     let place = come.iter().position(|&root| root == first[0].id().root).unwrap();
     assert!(place < 4, "{place} blocks have passed it");
 }
+
+#[test]
+fn a_backlog_of_small_blocks_comes_as_fast_as_its_links_take_questions() {
+    let config = Config { slots_follow_clock: false, retained_slots: Some(1000), ..config(ME) };
+    let mut node = Scripted::with(config, epoch(validators(0..8)), 2000).settled();
+    let blocks = Vec::from_iter((1200..1900).map(|slot| Sample::new(slot, 2)));
+    let peers = Vec::from_iter(node.swarm().peers.links.live());
+    let mut holders = Vec::from_iter(peers.into_iter().map(|peer| Holder::new(peer, &blocks, 64)));
+    let come = come(&mut node, &blocks, ms(4000), |node, seen| {
+        holders.iter_mut().for_each(|holder| holder.step(node, seen));
+    });
+    assert_eq!(come.len(), blocks.len());
+}

@@ -430,7 +430,8 @@ impl Fetcher {
         let is_urgent = self.goal == Goal::Block && self.label.is_block();
         let whole = lookup.into_iter().flat_map(HolderLookup::whole_holders);
         let whole = whole.filter(|peer| !window.slow.contains(peer.0));
-        let is_short = is_short || (is_urgent && whole.count() < self.tuning.holders as usize);
+        let sought = env.holders.worth_finding(held.layout(), self.tuning.holders as usize);
+        let is_short = is_short || (is_urgent && whole.count() < sought);
         cx.raise(Signal::Seek(self.id(), Seek { is_urgent, is_short }));
     }
 
