@@ -13,15 +13,18 @@ use swell_protocol::Time;
 const MAX_FETCHES: usize = 16;
 /// Beyond one block, no more than this is fetched at once.
 const MAX_FETCH_BYTES: u64 = 8 << 20;
-/// A block that has not come in this time makes way for others. Each further turn is as much longer, for slow links.
+/// A block makes way for others if in this time neither it nor one ahead of it has gained one part in so many.
+/// Each further turn is as much longer, for slow links.
 const TURN: Duration = Duration::from_secs(5);
+const GAIN_PART: u64 = 8;
 /// A fetch ends this long after it was last renewed. It outlasts the pause between the driver's chores.
 pub const LEASE: Duration = Duration::from_secs(2);
 
 struct Fetch {
     root: Root,
     bytes: u64,
-    until: Time,
+    /// When its turn began or was last prolonged, and how many of its bytes had come then.
+    mark: (Time, u64),
 }
 
 #[derive(Default)]
@@ -48,10 +51,28 @@ impl Fetcher {
         self.running.iter().map(|fetch| fetch.root)
     }
 
+    /// Prolongs the turns of the blocks that gain, and of those that wait behind them for the link. If those made way,
+    /// the feed would wait for them until all others had had a turn. `gathered_bytes` gives what has come of a block.
+    pub fn note_gains(&mut self, now: Time, gathered_bytes: impl Fn(Root) -> u64) {
+        let mut is_moving = false;
+        for fetch in &mut self.running {
+            let gathered = gathered_bytes(fetch.root);
+            if gathered > fetch.mark.1 + fetch.bytes / GAIN_PART {
+                (is_moving, fetch.mark.1) = (true, gathered);
+            }
+            if is_moving {
+                fetch.mark.0 = now;
+            }
+        }
+    }
+
     /// Ends the fetches that are over, and gives the roots of those that begin. `lacked_bytes` gives the length of a
     /// block that is still lacking.
     pub fn start(&mut self, now: Time, lacked_bytes: impl Fn(Root) -> Option<u64>) -> Vec<Root> {
-        self.running.retain(|fetch| now < fetch.until && lacked_bytes(fetch.root).is_some());
+        self.running.retain(|fetch| {
+            now < fetch.mark.0 + TURN * self.turns[&fetch.root]
+                && lacked_bytes(fetch.root).is_some()
+        });
         let mut started = Vec::new();
         while self.running.len() < MAX_FETCHES
             && let Some(&root) = self.waiting.front()
@@ -62,9 +83,8 @@ impl Fetcher {
                 if !self.running.is_empty() && running + bytes > MAX_FETCH_BYTES {
                     break;
                 }
-                let turns = self.turns.entry(root).or_default();
-                *turns += 1;
-                self.running.push(Fetch { root, bytes, until: now + TURN * *turns });
+                *self.turns.entry(root).or_default() += 1;
+                self.running.push(Fetch { root, bytes, mark: (now, 0) });
                 started.push(root);
             }
             self.waiting.pop_front();
@@ -89,6 +109,19 @@ mod tests {
             assert_eq!(fetcher.start(Time::ZERO, |_| Some(bytes)), roots[..at_once]);
             let next = fetcher.start(Time::ZERO, |root| (root != roots[0]).then_some(bytes));
             assert_eq!(next, [roots[at_once]]);
+        }
+    }
+
+    #[test]
+    fn blocks_that_wait_behind_a_slow_one_keep_their_turns() {
+        let (mut fetcher, roots) = (Fetcher::default(), roots(100));
+        for turn in 0..4 {
+            let now = Time::ZERO + TURN * turn;
+            fetcher
+                .note_gains(now, |root| if root == roots[0] { u64::from(turn) * 200 } else { 0 });
+            fetcher.want(roots.clone());
+            fetcher.start(now, |_| Some(1000));
+            assert_eq!(Vec::from_iter(fetcher.running()), roots[..MAX_FETCHES]);
         }
     }
 

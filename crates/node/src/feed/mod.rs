@@ -103,6 +103,7 @@ impl Standing {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct Chain {
     retained: Retained,
+    slot: Slot,
     first_live: Slot,
     last_live: Slot,
     /// True if no slot has several proposers.
@@ -190,8 +191,6 @@ impl Feeder {
             coding: Arc::default(),
         };
         let (want, wanted) = mpsc::sync_channel(1);
-        // A follower's custody fetches every block whole.
-        let want = (!swarm.is_follower()).then_some(want);
         let losses = Losses::new();
         let writer = Writer::new(store, show, readers, scans.clone(), want, losses.clone());
         let mut feeder = Self {
@@ -247,6 +246,7 @@ impl Feeder {
     /// and after each save.
     pub fn fetches(&mut self, swarm: &Swarm) -> Vec<custody::Input> {
         let now = swarm.now();
+        self.fetcher.note_gains(now, |root| swarm.live().gathered_bytes(root));
         self.wanted.try_iter().for_each(|roots| self.fetcher.want(roots));
         let mut roots = self.fetcher.start(now, |root| swarm.lacked_bytes(root));
         if now >= self.renew_at {
@@ -301,6 +301,13 @@ impl Chain {
         };
         let epochs = swarm.live().members().epochs();
         let has_one_proposer = epochs.iter().all(|epoch| !epoch.has_several_proposers());
-        Self { retained: swarm.retained(), first_live, last_live, has_one_proposer, standing }
+        Self {
+            retained: swarm.retained(),
+            slot: swarm.slot(),
+            first_live,
+            last_live,
+            has_one_proposer,
+            standing,
+        }
     }
 }

@@ -63,6 +63,8 @@ pub struct Order {
     absence: Option<Absence>,
     /// When the node last had its headers.
     present_at: Option<Instant>,
+    /// When the last absence that may have missed blocks ended, and in which slot.
+    returned: Option<(Instant, Slot)>,
     /// When catching up last began or gained a block.
     progress_at: Instant,
     /// When custody last saved its part of a missed block.
@@ -88,6 +90,7 @@ impl Order {
             has_all_hints: false,
             absence: Some(Absence { since: now, report_at: now + PATIENCE }),
             present_at: None,
+            returned: None,
             progress_at: now,
             part_at: now,
             block_at: now,
@@ -124,7 +127,10 @@ impl Order {
     fn on_return(&mut self, now: Instant) {
         self.absence = None;
         if self.present_at.is_none_or(|at| now - at >= HOLD) {
-            let past = self.awaited.range_mut(..first_of(self.chain.first_live, [0; 32]));
+            // Where slots are short, those of the last seconds are still live, but their blocks have passed by.
+            let was_away = self.present_at.is_some() || !self.given.is_empty();
+            self.returned = was_away.then_some((now, self.chain.slot));
+            let past = self.awaited.range_mut(..first_of(self.chain.slot, [0; 32]));
             past.for_each(|it| it.1.is_missed = true);
             (self.progress_at, self.part_at) = (now, now);
         }
@@ -154,6 +160,9 @@ impl Order {
         {
             let is_missed =
                 self.chain.standing == Standing::Refilling && block.slot < self.chain.first_live;
+            // Peers' lists end before the live slots, whose headers may follow.
+            let is_missed = is_missed
+                || self.returned.is_some_and(|(at, slot)| now < at + HOLD && block.slot < slot);
             self.awaited.insert(block, Awaited { since: now, is_missed });
             self.on_known(block);
         }

@@ -39,8 +39,8 @@ pub struct Writer {
     salt: u64,
     trimmer: Trimmer,
     losses: Losses,
-    /// Takes the roots that must be fetched for the feed, unless custody fetches all.
-    want: Option<SyncSender<Vec<Root>>>,
+    /// Takes the roots that must be fetched for the feed.
+    want: SyncSender<Vec<Root>>,
     /// When the feed last had a reader.
     read_at: Option<Instant>,
 }
@@ -55,7 +55,7 @@ impl Writer {
         shown: watch::Sender<Shown>,
         readers: Arc<()>,
         scans: Arc<Scans>,
-        want: Option<SyncSender<Vec<Root>>>,
+        want: SyncSender<Vec<Root>>,
         losses: Losses,
     ) -> Self {
         let (files, trimmer) = (store.feed_files(), Trimmer::default());
@@ -160,10 +160,9 @@ impl Writer {
     }
 
     fn ask_for_blocks(&self, order: &Order, now: Instant) {
-        let Some(want) = &self.want else { return };
         let is_in_use = self.read_at.is_some_and(|at| now - at < IN_USE);
         // A list that finds the last one untaken is followed by another.
-        want.try_send(order.wanted(now, if is_in_use { MAX_WANTED } else { 0 })).ok();
+        self.want.try_send(order.wanted(now, if is_in_use { MAX_WANTED } else { 0 })).ok();
     }
 
     fn on_hint(&mut self, order: &mut Order, now: Instant, hint: Hint) {

@@ -91,6 +91,7 @@ impl World {
         let is_unsure = matches!(self.fault, Fault::Unsure { .. });
         Chain {
             retained,
+            slot: own,
             first_live: own.saturating_sub(LEEWAY),
             last_live: own + LEEWAY,
             has_one_proposer: self.proposers == 1,

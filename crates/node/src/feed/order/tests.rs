@@ -16,7 +16,7 @@ fn block(slot: Slot, proposer: u8, root: u8) -> BlockId {
 fn chain(slot: Slot, standing: Standing) -> Chain {
     let (oldest, first_live) = (slot.saturating_sub(100), slot.saturating_sub(4));
     let retained = Retained { oldest, expired_before: oldest, first_live, ..Retained::default() };
-    Chain { retained, first_live, last_live: slot + 4, has_one_proposer: false, standing }
+    Chain { retained, slot, first_live, last_live: slot + 4, has_one_proposer: false, standing }
 }
 
 impl Rig {
@@ -220,6 +220,22 @@ fn the_blocks_of_a_long_cut_come_in_order_and_as_soon_as_they_can() {
     assert_eq!(rig.order.wanted(rig.now, 9).len(), 3);
     for (slot, words) in [(12, ""), (10, "10"), (11, "11 12 30")] {
         assert_eq!(rig.after(PATIENCE - HOLD), "");
+        rig.ready([slot]);
+        assert_eq!(rig.after(AT_ONCE), words);
+    }
+}
+
+#[test]
+fn the_blocks_of_an_absence_that_are_still_live_are_no_gaps() {
+    let mut rig = Rig::in_slot(10);
+    rig.doubt(11);
+    assert_eq!(rig.after(PATIENCE), "");
+    rig.headers([27]);
+    rig.hear(30);
+    rig.headers([28]);
+    rig.ready([30]);
+    for (slot, words) in [(27, "27"), (28, "28 30")] {
+        assert_eq!(rig.after(2 * HOLD), "");
         rig.ready([slot]);
         assert_eq!(rig.after(AT_ONCE), words);
     }
