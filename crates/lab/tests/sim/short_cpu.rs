@@ -104,3 +104,44 @@ fn a_starved_node_has_all_blocks_soon_after_its_cores_return() {
     let later_s = blocks(&outcome).iter().flat_map(|it| it.1).fold(0.0, f64::max) - 6.0;
     assert!(later_s > 0.0 && later_s < 2.0, "{later_s} s");
 }
+
+#[test]
+#[should_panic(expected = "over 12 s")]
+fn known_issue_blocks_that_are_accepted_at_three_times_the_links_are_late() {
+    let rest = "tail_s = 25\nnode = { slot_s = 2 }\nblocks = { count = 4, size_mb = 3 }";
+    let slowest_s = slowest_s(&blocks(&on_fast_links(8, 4, rest)), 0.0);
+    assert!(slowest_s <= 12.0, "{slowest_s} s is over 12 s");
+}
+
+#[test]
+#[should_panic(expected = "over 12 s")]
+fn known_issue_blocks_that_are_accepted_far_beyond_the_cores_are_late() {
+    let rest = "tail_s = 13
+         node = { slot_s = 0.2, cpu = { cores = 0.02 } }
+         blocks = { count = 15, size_mb = 0.15, proposers_per_slot = 8 }";
+    let slowest_s = slowest_s(&blocks(&on_fast_links(8, 100, rest)), 0.0);
+    assert!(slowest_s <= 12.0, "{slowest_s} s is over 12 s");
+}
+
+#[test]
+#[should_panic(expected = "without a block")]
+fn known_issue_just_beyond_the_cores_blocks_come_in_waves() {
+    let rest = "tail_s = 6
+         node = { slot_s = 0.2, cpu = { cores = 0.05 } }
+         blocks = { count = 60, size_mb = 0.16, proposers_per_slot = 4 }";
+    let blocks = blocks(&on_fast_links(8, 100, rest));
+    let refused = blocks.split(|it| it.1.is_some()).filter(|it| !it.is_empty());
+    let longest_s = refused.map(|it| it[it.len() - 1].0 - it[0].0).fold(0.0, f64::max);
+    assert!(longest_s < 0.5, "{longest_s} s without a block");
+}
+
+#[test]
+#[should_panic(expected = "still late")]
+fn known_issue_nearly_full_cores_recover_slowly_from_a_long_shortage() {
+    let rest = "tail_s = 5
+         node = { slot_s = 0.1, cpu = { cores = 0.045 } }
+         blocks = { count = 220, size_mb = 0.08 }
+         events = [{ at_s = 1, for_s = 15, do = { cores = 0.4 } }]";
+    let later_s = slowest_s(&blocks(&on_fast_links(24, 100, rest)), 20.0);
+    assert!(later_s < 2.0, "blocks are still late 4 s after it: {later_s} s");
+}
