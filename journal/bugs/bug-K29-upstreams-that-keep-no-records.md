@@ -12,6 +12,6 @@
 
 **Cost.** One more sync for such a supply, and a folder. While that folder is full, those supplies fail. At first the follower was then not ready either, which the test of this fix found.
 
-**What is left.** K40: the follower loses that folder too, or may write to none. Release 0.2.0 stores nothing for a follower, and bulletins go one way, so no other host can have the record. Only refusing the supply would close it. That would stop the supplies of every follower that is upgraded before its upstreams, and for good those of a follower with no place. `tests/run --bug K40` is expected to fail.
+**What is left.** K40: the follower loses that folder too. Release 0.2.0 stores nothing for a follower, and bulletins go one way, so no other host can have the record. Only refusing the supply would close it. That would stop the supplies of every follower that is upgraded before its upstreams, and for good those of a follower with no place. `tests/run --bug K40` is expected to fail.
 
 A follower that still has no place gets the record back, and cannot fetch the block: bulletins answer no search. It is ready without it, and its gets say "ask again".

@@ -14,4 +14,4 @@ The claim cannot be restored, since the log has no signature. To doubt every roo
 
 **Cost.** An archive denies nothing until it has read the log.
 
-**What is left.** The log names no supplied block, and none whose header is unjudged.
+The log names no supplied block, and none whose header is unjudged: [W422](bug-W422-an-archive-denies-what-its-feed-does-not-name.md).

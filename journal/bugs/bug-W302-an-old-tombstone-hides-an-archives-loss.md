@@ -1,11 +1,11 @@
-# W302: an old tombstone hides an archive's loss (open)
+# W302: an old tombstone hides an archive's loss
 
 **Found by** the test of stalls, on real processes.
 
 **How it showed.** Some bytes expired at a follower. It became an archive, stored the same bytes for later slots, and lost that segment. It called them *expired* within their term.
 
-**Cause.** `Knowledge::has_deleted` asks for the root's tombstone, and one from the disk names no slot.
+**Cause.** A block of the feed's log counted as deleted if its root had a tombstone, and one from the disk names no slot. Without that check, a block that was deleted just before its term was raised would get "ask again" for the whole new term.
 
-**Not fixed.** Without that check, a block that was deleted just before its term was raised would get "ask again" for the whole new term. A tombstone needs its slot on the disk. That has not been tried.
+**Fix.** Tombstones no longer bear on losses. [The inventory](bug-W422-an-archive-denies-what-its-feed-does-not-name.md) notes each deletion by slot and root. A block that only the feed's log names counts as deleted if a block of its slot or a later one has been. That needed no new format for tombstones.
 
-**Test.** `test_an_earlier_deletion_of_the_same_bytes_hides_no_loss`, expected to fail.
+**Test.** `tests/run --bug W302`.

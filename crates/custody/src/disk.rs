@@ -98,6 +98,8 @@ pub enum DiskNews {
     Pins(Vec<(PublicKey, PinRecord)>),
     /// The outcome of a [`DiskJob::Pins`] that appends.
     PinsSaved(Result<(), DiskError>),
+    /// The records of these roots, whose owner is [`APART`](crate::APART), are synced outside the data directory.
+    KeptApart(Vec<Root>),
     /// True while the disk may have records of pins that could not be read.
     PinsUnread(bool),
     /// The synced state of the drain: at the start, and in answer to [`DiskJob::Draining`].

@@ -113,9 +113,7 @@ impl<'a> Knowledge<'a> {
 
     /// Fails if this node is an archive that may have lost a root's block within its term.
     pub fn has_not_lost(&self, root: Root) -> Result<(), Reason> {
-        let is_lost = self.is_archive()
-            && self.faults.lost_blocks.may_have_root(root)
-            && !self.has_deleted(root);
+        let is_lost = self.is_archive() && self.faults.lost_blocks.may_have_root(root);
         if is_lost { Err(Reason::Unreadable) } else { Ok(()) }
     }
 
@@ -124,17 +122,11 @@ impl<'a> Knowledge<'a> {
         self.is_archive()
             && self.faults.lost_blocks.may_have_in(slot, |it| {
                 self.header_in(slot, Some(it.root), Some(it.proposer)).is_none()
-                    && !self.has_deleted(it.root)
             })
     }
 
     fn is_archive(&self) -> bool {
         self.custody.custodian().is_archive()
-    }
-
-    /// The feed's log names a block for some seconds after its deletion. The term may be raised just then.
-    fn has_deleted(&self, root: Root) -> bool {
-        self.custody.custodian().facts(root, self.members()).is_deleted
     }
 
     fn standby(&self) -> Option<Reason> {

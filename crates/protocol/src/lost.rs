@@ -1,7 +1,7 @@
 //! The blocks that a node has had, and of which damage may have left custody no trace.
 //!
 //! Custody knows of a loss only while some claim of the block can be read. A validator then learns of the block from its
-//! peers' lists. An archive outlasts those, so it goes by the feed's log, which is another file.
+//! peers' lists. An archive outlasts those, so it goes by its inventory and the feed's log, which are other files.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,12 +9,12 @@ use std::sync::Arc;
 use swell_codec::Root;
 use swell_types::{BlockId, Slot};
 
-/// The blocks that the feed's log names, whose terms last, and that the disk lacks. It is cheap to clone and compare.
+/// The blocks that those files name, whose terms last, and that the disk lacks. It is cheap to clone and compare.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum LostBlocks {
-    /// The log has yet to be read, so any block may be among them.
+    /// The files have yet to be read, so any block may be among them.
     Unread,
-    /// Those blocks, and their roots.
+    /// Those that have headers, and the roots of all.
     Known(Arc<(BTreeSet<BlockId>, BTreeSet<Root>)>),
 }
 
@@ -26,11 +26,21 @@ impl Default for LostBlocks {
 
 impl FromIterator<BlockId> for LostBlocks {
     fn from_iter<I: IntoIterator<Item = BlockId>>(blocks: I) -> Self {
-        Self::Known(Arc::new(blocks.into_iter().map(|it| (it, it.root)).unzip()))
+        Self::new(blocks, [])
     }
 }
 
 impl LostBlocks {
+    /// These blocks, and these further roots, which belong to no slot's list.
+    pub fn new(
+        blocks: impl IntoIterator<Item = BlockId>,
+        roots: impl IntoIterator<Item = Root>,
+    ) -> Self {
+        let blocks = BTreeSet::from_iter(blocks);
+        let roots = blocks.iter().map(|it| it.root).chain(roots).collect();
+        Self::Known(Arc::new((blocks, roots)))
+    }
+
     pub(crate) fn may_have_root(&self, root: Root) -> bool {
         match self {
             Self::Unread => true,

@@ -2,6 +2,7 @@
 
 mod blocks;
 mod health;
+mod items;
 mod jobs;
 mod migration;
 mod news;
@@ -30,7 +31,7 @@ use crate::guard::{self, Guard, GuardError};
 use crate::index::{self, Part};
 use crate::mutex::locked;
 use crate::options::Options;
-use crate::{ages, identity, pins, tombstones, witness};
+use crate::{ages, identity, inventory, pins, tombstones, witness};
 
 /// Says whether [`Store::open`] would refuse the directory as another's, or as another release's,
 /// or may not open its guard, custody or sets. It only reads, and takes no lock, so a node may be running.
@@ -66,6 +67,8 @@ pub struct Store {
     ages: Mutex<ages::Ages>,
     tombstones: Mutex<tombstones::Tombstones>,
     pins: Mutex<pins::PinLogs>,
+    /// Absent unless an [`Inventory`](crate::Inventory) takes them.
+    changes: Mutex<Option<inventory::Changes>>,
     hints: Mutex<notes::Hints>,
     jobs: Mutex<jobs::Jobs>,
     /// Held for a whole run of [`Queue::Write`].
@@ -100,6 +103,7 @@ impl Store {
             ages: Mutex::new(ages::Ages::new(options.run)),
             tombstones: Mutex::default(),
             pins: Mutex::default(),
+            changes: Mutex::default(),
             hints: Mutex::default(),
             jobs: Mutex::default(),
             writing: Mutex::default(),

@@ -130,7 +130,7 @@ pub enum Reason {
     FewProviders,
     /// No peer has recorded a supplied block.
     #[error(
-        "this node keeps the block, but no peer has recorded that; check its peers and their disks, and supply it again"
+        "this node keeps the block, but no peer has recorded that; check its peers, their disks and a follower's `guard_dir`, and supply it again"
     )]
     Unrecorded,
 }

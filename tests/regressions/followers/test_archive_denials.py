@@ -1,13 +1,14 @@
 """An archive denies no block of its term that its disk has lost."""
 
 import os
+import time
 
 import pytest
 
 from regressions.feed.test_outages import follow, has_line
-from regressions.followers.archives import ARCHIVE
+from regressions.followers.archives import ARCHIVE, archived_block
 from regressions.steps import DENIALS, by_clock
-from rig import block, happens, until
+from rig import block, happens, require, until
 
 
 @pytest.mark.bug("W217")
@@ -34,3 +35,27 @@ def test_an_archive_denies_no_small_block_that_damage_has_taken_whole(network, t
     said = [archive.fetch(root, 200, slot=slot).error for slot, root in blocks.items()]
     said += [it["reason"] for it in lines if it["type"] == "gap"]
     assert not [it for it in said if it in DENIALS]
+
+
+@pytest.mark.bug("W422")
+@pytest.mark.seconds(35)
+def test_an_archive_denies_no_lost_block_that_its_feed_does_not_name(network, trigger):
+    """One block was supplied, and the other's entry is lost with the feed's log. In the control the
+    disk is intact."""
+    net = network(4, *by_clock(100, 100), "--schedule", 0)
+    archive = net.add_follower(net[:2])
+    archive.flags += ARCHIVE
+    net.up(nodes=net.nodes)
+    roots = [archive.supply(block(2000)), archived_block(net, archive, 2000)[0]]
+    time.sleep(3)
+    archive.kill()
+    for pattern in ("*.custody", "*.feed") if trigger else ():
+        for path in archive.disk.damage().glob(pattern):
+            path.unlink()
+    for _ in range(2):
+        archive.start().wait_ready()
+        said = [archive.fetch(root, 200).error for root in roots]
+        assert not [it for it in said if it in DENIALS] and 0 not in map(archive.custody, roots)
+        require(said == ["unreadable" if trigger else None] * 2, f"other answers: {said}")
+        assert archive.fetch("ab" * 32, 500).error == "missing"
+        archive.stop()

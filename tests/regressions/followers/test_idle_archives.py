@@ -43,8 +43,13 @@ def judge(archive, blocks):
     time.sleep(4)
     require(happens(archive.is_ready, 20), "the archive is not ready")
     lines = feed(archive)
+    require(isinstance(lines, list), f"the feed is refused: {lines}")
     holes = [slot for slot in blocks if not has_line(lines, slot)]
-    assert not denials(answers(archive, blocks)) and not holes
+    said = answers(archive, blocks)
+    assert not denials(said) and not holes
+    require({word for _, word in said} <= {"ok", "unreadable"}, f"other answers: {said}")
+    require(said["header", "unreadable"], f"the damage has taken no header: {said}")
+    assert archive.slot_blocks(min(blocks) - 1).error != "unreadable", "it doubts every slot"
 
 
 @pytest.mark.bug("W301")
@@ -68,7 +73,6 @@ def test_a_brief_read_fault_at_the_start_hides_no_lost_header(network, trigger):
 
 
 @pytest.mark.bug("W302")
-@pytest.mark.open
 @pytest.mark.nightly
 def test_an_earlier_deletion_of_the_same_bytes_hides_no_loss(network, trigger):
     """The node was a plain follower first, and the bytes expired there. In the control that

@@ -165,6 +165,7 @@ def test_a_follower_on_a_new_host_gets_a_supply_back_that_no_upstream_has_record
     follower.start(build=net.build).wait_ready()
     data = block(100_000)
     reply = follower.offer_supply(data)
+    require(reply or (trigger and reply["reason"] == "unrecorded"), f"another refusal: {reply}")
     net[0].wait_ready().supply(data)
     follower.kill()
     follower.disk.wipe_host() if trigger else follower.disk.wipe()

@@ -1,12 +1,12 @@
-"""A follower's folder of records, beside an upstream of the last release."""
+"""A follower's folder of records. Upstreams of the last release keep none."""
 
 import shutil
 import time
 
 import pytest
 
-from regressions.steps import by_clock
-from rig import block, happens, require
+from regressions.steps import by_clock, restart
+from rig import block, require
 
 
 def begin(network, release):
@@ -19,7 +19,6 @@ def begin(network, release):
 
 
 @pytest.mark.bug("K41")
-@pytest.mark.open
 @pytest.mark.parametrize("then", ["read-only", "lost"])
 def test_guard_dir_is_heeded_after_a_supply_without_it(network, release, trigger, then):
     """The first supply makes a folder beside the key. The operator then sets `guard_dir`. The
@@ -44,7 +43,6 @@ def test_guard_dir_is_heeded_after_a_supply_without_it(network, release, trigger
 
 
 @pytest.mark.bug("K42")
-@pytest.mark.open
 def test_a_folder_that_is_read_late_restores_its_supplies(network, release, trigger):
     """A wiped follower may not open its folder for some seconds. In the control it may."""
     net, follower, guard = begin(network, release)
@@ -59,6 +57,35 @@ def test_a_folder_that_is_read_late_restores_its_supplies(network, release, trig
         folder.chmod(0)
     follower.start()
     time.sleep(4)
+    assert follower.custody(root) != 0
     folder.chmod(0o700)
-    follower.wait_ready()
-    assert happens(lambda: follower.custody(root), 15)
+    assert follower.wait_ready().custody(root)
+
+
+@pytest.mark.bug("K420")
+def test_no_supply_is_confirmed_that_nothing_outside_the_directory_records(
+    network, release, trigger
+):
+    """The follower may not write to its `guard_dir`. In the control it may."""
+    net, follower, guard = begin(network, release)
+    follower.configure(guard_dir=str(guard))
+    if trigger:
+        net.sandbox.mount("--bind", "-o", "ro", guard, guard)
+    reply = follower.start(build=net.build).wait_ready().offer_supply(data := block())
+    require(reply or (trigger and reply["reason"] == "unrecorded"), f"another refusal: {reply}")
+    net[0].supply(data)
+    follower.kill()
+    follower.disk.wipe()
+    assert not reply or follower.start().wait_ready().custody(reply.root)
+
+
+@pytest.mark.bug("K421")
+def test_a_supply_outlasts_a_wipe_of_the_follower_and_of_its_upstream(network, trigger):
+    """In the control the upstream keeps its disk, and so the record."""
+    net = network(4, *by_clock(100, 1000))
+    follower = net.add_follower(net[:1])
+    net.up(nodes=net.nodes)
+    root = follower.supply(data := block())
+    net[1].supply(data)
+    restart(net, [follower, net[0]], wiped=[follower, net[0]] if trigger else [follower])
+    assert follower.wait_ready().custody(root)

@@ -32,8 +32,9 @@ impl Custodian {
                 self.keep_sets(cx);
             }
             DiskNews::Pins(records) => pins.on_records_read(cx, holdings, &records),
-            DiskNews::PinsSaved(result) => pins.on_log_synced(cx, result.is_ok()),
-            DiskNews::PinsUnread(is_unread) => pins.log.records.is_unread = is_unread,
+            DiskNews::PinsSaved(result) => pins.log.on_synced(cx, result.is_ok()),
+            DiskNews::KeptApart(roots) => pins.outbox.on_kept_apart(cx, roots),
+            DiskNews::PinsUnread(is_unread) => pins.on_unread(cx, is_unread),
             DiskNews::Draining(state) => self.handover.on_flag_synced(cx, holdings, state),
             DiskNews::Saved(id, result) => self.on_saved(cx, id, result.is_ok()),
             DiskNews::Loaded(root, result) => self.on_loaded(cx, root, result),

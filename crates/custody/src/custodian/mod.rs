@@ -145,9 +145,7 @@ impl Custodian {
     }
 
     fn end_round(&mut self, cx: &mut Cx) {
-        if self.repairer.is_listing() && cx.view.is_caught_up(cx.members) {
-            self.pins.restore_kept_apart(cx, &mut self.holdings);
-        }
+        self.pins.restore_kept_apart(cx, &mut self.holdings);
         if self.repairer.end_round(cx, &mut self.holdings, &mut self.headers) {
             self.pins.outbox.record_restored_pins(cx, &self.holdings);
         }

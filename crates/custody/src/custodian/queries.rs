@@ -44,6 +44,7 @@ impl Custodian {
         let is_refilling = self.repairer.may_lack_blocks(&self.holdings);
         self.holdings.has_lost(now, root)
             || self.holdings.has_lost_archived(root)
+            || self.pins.apart.may_have(root)
             || (is_earlier && is_refilling && self.repairer.may_have_lost(&self.holdings, root))
     }
 
@@ -107,7 +108,9 @@ impl Custodian {
     }
 
     pub(super) fn is_refilling(&self) -> bool {
-        self.repairer.may_lack_blocks(&self.holdings) || self.pins.outbox.is_awaited()
+        self.repairer.may_lack_blocks(&self.holdings)
+            || self.pins.outbox.is_awaited()
+            || self.pins.apart.is_unread
     }
 
     pub(crate) fn is_draining(&self) -> bool {

@@ -3,9 +3,6 @@
 //! A follower is in no validator set, so it has no keepers by stake. On each link it gives its upstream a *name*: a
 //! secret that only its key can derive, and that differs for each upstream. The upstream files the link's records under
 //! that name, and says so. An upstream that does not answer, such as one of an earlier release, is no keeper.
-//!
-//! A follower that has no keeper files its own records under [`APART`], and the store keeps those outside the data
-//! directory. That does for a supply only while it hears an upstream that will never be its keeper.
 
 use std::collections::BTreeMap;
 
@@ -22,9 +19,6 @@ use crate::links;
 const MARK: [u8; 16] = *b"swell 1 follower";
 /// Beyond the common room, each place for a follower may add so many records in a retention.
 const RESERVE: usize = 256;
-
-/// The owner of a follower's own records that must outlast its data directory. It is no key, and no follower's name.
-pub const APART: PublicKey = PublicKey(*b"swell 1 kept apart from the disk");
 
 /// True if the records of this owner are a follower's.
 pub fn is_followers(owner: PublicKey) -> bool {

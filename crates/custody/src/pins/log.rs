@@ -7,11 +7,11 @@
 
 use std::collections::BTreeMap;
 
-use swell_codec::Root;
 use swell_types::wire::repair::Repair;
 use swell_types::{PeerId, PinRecord, PublicKey};
 
-use super::followers::{APART, Followers, is_followers};
+use super::apart::APART;
+use super::followers::{Followers, is_followers};
 use super::records::Records;
 use crate::cx::Cx;
 use crate::holdings::Holdings;
@@ -44,8 +44,6 @@ pub struct RecordLog {
     waiting: Batches,
     /// This node's own records that wait for the next sync.
     own: Vec<(PublicKey, PinRecord)>,
-    /// The roots whose records the sync under way keeps [`APART`].
-    pub syncing_apart: Vec<Root>,
 }
 
 impl RecordLog {
@@ -114,8 +112,6 @@ impl RecordLog {
         }
         let syncing = self.syncing.insert(std::mem::take(&mut self.waiting));
         let mut records = std::mem::take(&mut self.own);
-        let apart = records.iter().filter(|it| it.0 == APART);
-        self.syncing_apart = apart.map(|it| it.1.commitment.root()).collect();
         records.extend(syncing.values_mut().flatten().flat_map(|it| it.records.drain(..)));
         if records.is_empty() {
             return self.on_synced(cx, true);

@@ -10,9 +10,11 @@
 //! | [`Dating`] | gives each pin its slot |
 //! | [`Outbox`] | sends this node's records to its keepers |
 //! | [`RecordLog`] | keeps other validators' [`Records`] |
+//! | [`Apart`] | the records that a follower has read outside its data directory |
 //! | [`LostPins`] | keeps the blocks whose pins the disk may have lost |
 
 mod admission;
+mod apart;
 mod dating;
 mod false_slots;
 mod followers;
@@ -32,8 +34,9 @@ use swell_codec::Root;
 use swell_types::{Claim, ClaimKey, Config, PeerId, PinRecord, PublicKey, Slot, Time};
 
 pub use self::admission::Admission;
+pub use self::apart::APART;
+use self::apart::Apart;
 pub use self::dating::{Dating, LAST_SLOT};
-pub use self::followers::APART;
 use self::log::RecordLog;
 use self::lost::LostPins;
 use self::outbox::{Fanout, Outbox};
@@ -50,6 +53,7 @@ use crate::ledger::{Left, PINS};
 #[derive(Clone, Debug)]
 pub struct Pins {
     pub admission: Admission,
+    pub apart: Apart,
     pub dating: Dating,
     pub outbox: Outbox,
     pub log: RecordLog,
@@ -75,6 +79,7 @@ impl Pins {
         let session = blake3::derive_key("swell 1 pin session", &config.seed);
         Self {
             admission: Admission::default(),
+            apart: Apart::default(),
             dating: Dating::new(now),
             outbox: Outbox::new(u32::from_le_bytes(*session.first_chunk().expect("32 bytes"))),
             log: RecordLog::default(),
@@ -138,21 +143,16 @@ impl Pins {
         has_pin
     }
 
-    /// The disk has ended a sync of the log of records.
-    pub fn on_log_synced(&mut self, cx: &mut Cx, is_synced: bool) {
-        let apart = std::mem::take(&mut self.log.syncing_apart);
-        self.log.on_synced(cx, is_synced);
-        if is_synced && !apart.is_empty() {
-            self.outbox.on_kept_apart(cx, apart);
-        }
-    }
-
     /// Restores the pins whose records this follower has kept outside its data directory, as if a keeper had returned them.
+    /// Only peers can say which slots are retained.
     pub fn restore_kept_apart(&mut self, cx: &mut Cx, holdings: &mut Holdings) {
-        let places = self.log.records.list(APART).into_iter().flat_map(|list| list.items(0));
-        let records = places.filter_map(|it| self.log.records.get(cx.now, APART, it.root));
-        for record in Vec::from_iter(records) {
-            self.restore_record(cx, holdings, cx.members.key(), &record);
+        if !cx.view.is_caught_up(cx.members) {
+            return;
+        }
+        for record in self.apart.take(cx.now, &self.log.records) {
+            if self.restore_record(cx, holdings, cx.members.key(), &record) == Returned::Deferred {
+                self.apart.put_back(record.commitment.root());
+            }
         }
     }
 
@@ -186,9 +186,7 @@ impl Pins {
             && let Some(pin) = entry.lease(ClaimKey::Pinned)
         {
             let term = pin.stated_term(cx.now, &holdings.ledger.retention);
-            let is_apart = cx.is_follower()
-                && self.outbox.contains(root)
-                && self.outbox.keepers().next().is_none();
+            let is_apart = cx.is_follower() && self.outbox.contains(root);
             self.log.keep_own(
                 cx,
                 holdings,
@@ -211,6 +209,14 @@ impl Pins {
             self.restore_lost_pin(cx, holdings, root);
             holdings.review(cx, root);
         }
+        self.apart.on_read(records);
+        self.restore_kept_apart(cx, holdings);
+    }
+
+    /// The disk says whether it may have records that could not be read.
+    pub fn on_unread(&mut self, cx: &Cx, is_unread: bool) {
+        self.log.records.is_unread = is_unread;
+        self.apart.is_unread = is_unread && cx.is_follower();
     }
 
     /// Gives a root its pin back, if this node's own record shows a later one than the ledger has.

@@ -83,7 +83,7 @@ impl Heard {
             DiskNews::Reached(slot) => self.reached = slot,
             DiskNews::Pins(records) => self.pins.extend(records),
             DiskNews::PinsSaved(outcome) => self.are_pins_saved = outcome.is_ok(),
-            DiskNews::PinsUnread(_) => {}
+            DiskNews::PinsUnread(_) | DiskNews::KeptApart(_) => {}
             DiskNews::Draining(state) => self.draining = Some(state),
             DiskNews::Unread(is_unread) => self.is_unread = is_unread,
             DiskNews::Promised(..)

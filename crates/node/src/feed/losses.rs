@@ -1,57 +1,87 @@
-//! Finds the blocks that the log names and the disk has lost, so that the node does not deny them.
+//! Finds the blocks that the disk has had and lost, so that an archive does not deny them.
+//!
+//! The store's [`Inventory`] has them all. The feed's log is a second source: it is another file, and it also covers the
+//! time before the directory had an inventory.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, PoisonError};
 
-use swell_protocol::{BlockId, LostBlocks};
-use swell_store::{FeedEntry, FeedLog, Store};
+use swell_protocol::{BlockId, LostBlocks, Slot};
+use swell_store::{FeedEntry, FeedLog, Inventory, Item, Store};
 
 use super::Chain;
-use super::trimmer::is_deleted;
 
-/// The feed's thread keeps the list, and the network thread reads it.
+/// The network thread's end.
 #[derive(Clone)]
-pub struct Losses {
-    blocks: Vec<BlockId>,
-    shown: Arc<Mutex<LostBlocks>>,
+pub struct ShownLosses(Arc<Mutex<LostBlocks>>);
+
+impl ShownLosses {
+    pub fn get(&self) -> LostBlocks {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
 }
 
-/// True if the disk may lack a block's bytes, or its header. Another slot or a supply may have the same bytes.
-fn is_lacking(store: &Store, block: BlockId) -> bool {
-    store.is_incomplete() || !store.is_whole(block.root) || !store.may_have_block(block)
+/// The end of the feed's thread.
+pub struct Losses {
+    store: Arc<Store>,
+    inventory: Inventory,
+    /// What the inventory has and the disk lacks, with the slots of their terms. It is absent until that has been read.
+    items: Option<BTreeMap<Item, Slot>>,
+    /// What the feed's log names and the disk lacks.
+    logged: Vec<BlockId>,
+    shown: ShownLosses,
+}
+
+/// An unread file may have any block, and may as well lack it.
+fn is_lacking(store: &Store, item: Item) -> bool {
+    store.is_incomplete() || !store.holds(item)
 }
 
 impl Losses {
-    pub fn new() -> Self {
-        Self { blocks: Vec::new(), shown: Arc::new(LostBlocks::Unread.into()) }
+    pub fn new(store: Arc<Store>) -> Self {
+        let (inventory, shown) =
+            (Inventory::new(store.clone()), Arc::new(LostBlocks::Unread.into()));
+        Self { store, inventory, items: None, logged: Vec::new(), shown: ShownLosses(shown) }
     }
 
-    pub fn get(&self) -> LostBlocks {
-        self.shown.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    pub fn shown(&self) -> ShownLosses {
+        self.shown.clone()
     }
 
     /// Takes the log of earlier processes. Custody itself knows of all that is lost while it runs.
-    pub fn find(&mut self, log: Option<&FeedLog>, store: &Store) {
+    pub fn find(&mut self, log: Option<&FeedLog>, chain: &Chain) {
         let lost = |entry| match entry {
-            FeedEntry::Block { block, .. } if is_lacking(store, block) => Some(block),
+            FeedEntry::Block { block, .. } if is_lacking(&self.store, block.into()) => Some(block),
             _ => None,
         };
-        self.blocks = log.into_iter().flat_map(FeedLog::entries).filter_map(lost).collect();
-        self.show();
+        self.logged = log.into_iter().flat_map(FeedLog::entries).filter_map(lost).collect();
+        self.review(chain);
     }
 
-    /// Forgets the blocks that have come back, and those whose terms have ended.
-    pub fn review(&mut self, store: &Store, chain: &Chain) {
-        let count = self.blocks.len();
-        self.blocks.retain(|&block| {
-            is_lacking(store, block) && !is_deleted(block, chain, |it| store.has_deleted_block(it))
+    /// Writes the inventory, and forgets the blocks that have come back, and those whose terms have ended.
+    pub fn review(&mut self, chain: &Chain) {
+        let (store, deletable_before) = (&*self.store, chain.retained.deletable_before);
+        let found = self.inventory.update(deletable_before).unwrap_or_else(|error| {
+            tracing::debug!(%error, "cannot read the inventory");
+            None
         });
-        if self.blocks.len() < count {
-            self.show();
+        let is_new = found.is_some();
+        if let Some(found) = found {
+            self.items = Some(found.into_iter().collect());
         }
-    }
-
-    fn show(&self) {
-        let lost = self.blocks.iter().copied().collect();
-        *self.shown.lock().unwrap_or_else(PoisonError::into_inner) = lost;
+        let Some(items) = &mut self.items else { return };
+        let count = items.len() + self.logged.len();
+        items.retain(|&item, &mut slot| slot >= deletable_before && is_lacking(store, item));
+        // The log names a block for some seconds after its deletion, and the term may be raised just then. A deletion
+        // under a false slot says nothing of the true ones.
+        let deleted_before = Some(store.deleted_before()).filter(|&it| it <= chain.last_live);
+        let first = deletable_before.max(deleted_before.unwrap_or(0));
+        self.logged.retain(|&block| block.slot >= first && is_lacking(store, block.into()));
+        if is_new || items.len() + self.logged.len() < count {
+            let blocks =
+                items.keys().filter_map(|it| it.block()).chain(self.logged.iter().copied());
+            let lost = LostBlocks::new(blocks, items.keys().map(|it| it.root()));
+            *self.shown.0.lock().unwrap_or_else(PoisonError::into_inner) = lost;
+        }
     }
 }

@@ -45,7 +45,7 @@ use self::hearing::Hearing;
 #[cfg(feature = "http")]
 pub(crate) use self::item::text as cursor_text;
 pub use self::item::{FeedBlock, FeedGap, FeedItem, FeedOutage, GapReason};
-use self::losses::Losses;
+use self::losses::{Losses, ShownLosses};
 pub use self::reader::{FeedReader, FeedRequest};
 use self::writer::Writer;
 
@@ -157,7 +157,7 @@ pub struct Feeder {
     /// When the next report of what the node lacks is due.
     report_at: Time,
     hearing: Hearing,
-    losses: Losses,
+    losses: ShownLosses,
     /// The roots that the feed's thread wants fetched. Each list replaces the last.
     wanted: Receiver<Vec<Root>>,
     fetcher: Fetcher,
@@ -191,8 +191,9 @@ impl Feeder {
             coding: Arc::default(),
         };
         let (want, wanted) = mpsc::sync_channel(1);
-        let losses = Losses::new();
-        let writer = Writer::new(store, show, readers, scans.clone(), want, losses.clone());
+        let finder = Losses::new(store.clone());
+        let losses = finder.shown();
+        let writer = Writer::new(store, show, readers, scans.clone(), want, finder);
         let mut feeder = Self {
             hints,
             scans,

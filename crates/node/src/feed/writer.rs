@@ -81,6 +81,7 @@ impl Writer {
             let wake_at = entry_at.unwrap_or(chores_at).min(chores_at);
             let first = inbox.recv_timeout(wake_at.saturating_duration_since(Instant::now()));
             if let Err(RecvTimeoutError::Disconnected) = first {
+                self.review_losses();
                 return self.flush(false);
             }
             let now = Instant::now();
@@ -100,8 +101,7 @@ impl Writer {
             if are_chores_due {
                 chores_at = now + CHORE_GAP;
                 self.drop_expired(&mut order);
-                let chain = self.shown.borrow().chain;
-                self.losses.review(&self.store, &chain);
+                self.review_losses();
                 self.ask_for_blocks(&order, now);
             }
             if are_chores_due || (is_read && self.shown.borrow().fault.is_none()) {
@@ -121,7 +121,8 @@ impl Writer {
         loop {
             match self.files.read() {
                 Ok(log) => {
-                    self.losses.find(log.as_ref(), &self.store);
+                    let chain = self.shown.borrow().chain;
+                    self.losses.find(log.as_ref(), &chain);
                     return Some(self.begin(log));
                 }
                 Err(error) => self.on_fault(&error),
@@ -157,6 +158,11 @@ impl Writer {
         if self.scans.of_disk.swap(false, Ordering::Relaxed) {
             offer(order, now, self.store.whole_blocks(None));
         }
+    }
+
+    fn review_losses(&mut self) {
+        let chain = self.shown.borrow().chain;
+        self.losses.review(&chain);
     }
 
     fn ask_for_blocks(&self, order: &Order, now: Instant) {

@@ -52,16 +52,21 @@ impl Places<'_> {
 
     /// The file to write: in the named folder, or else where a service has one, or else beside the key.
     pub fn second(&self) -> Option<PathBuf> {
+        self.written(Path::is_file)
+    }
+
+    fn written(&self, exists: fn(&Path) -> bool) -> Option<PathBuf> {
         let Folders { named, of_services, of_key, .. } = self.folders;
-        let of_service = || of_services.iter().find(|folder| self.path(folder).is_file());
+        let of_service = || of_services.iter().find(|folder| exists(&self.path(folder)));
         named.as_ref().or_else(of_service).or(of_key.as_ref()).map(|folder| self.path(folder))
     }
 
-    /// A follower's folder of records: wherever an earlier process has made it, or else where a second file would be.
-    pub fn folder(&self) -> Option<PathBuf> {
-        let Folders { named, of_services, of_key, .. } = self.folders;
-        let mut all = named.iter().chain(of_services).chain(of_key).map(|folder| self.path(folder));
-        all.find(|path| path.is_dir()).or_else(|| self.second())
+    /// A follower's folder of records, which is chosen like the [second](Self::second) file, and all others that exist.
+    pub fn folders(&self) -> Option<(PathBuf, Vec<PathBuf>)> {
+        let folder = self.written(Path::is_dir)?;
+        let is_other = |it: &PathBuf| *it != folder;
+        let others = self.found(Path::is_dir).into_iter().filter(is_other).collect();
+        Some((folder, others))
     }
 
     /// True if it is a fault to have no [second](Self::second) file.
@@ -71,14 +76,18 @@ impl Places<'_> {
 
     /// The files to read. Two names of one file count as one, which is the [second](Self::second)'s.
     pub fn existing(&self) -> Vec<PathBuf> {
+        self.found(Path::is_file)
+    }
+
+    fn found(&self, exists: fn(&Path) -> bool) -> Vec<PathBuf> {
         let Folders { of_services, of_key, .. } = self.folders;
         let others = of_services.iter().chain(of_key).map(|folder| self.path(folder));
         let mut seen = Vec::new();
         let is_new = |path: &PathBuf| {
-            let real = path.canonicalize().ok().filter(|it| it.is_file() && !seen.contains(it));
+            let real = path.canonicalize().ok().filter(|it| exists(it) && !seen.contains(it));
             real.map(|real| seen.push(real)).is_some()
         };
-        self.second().into_iter().chain(others).filter(is_new).collect()
+        self.written(exists).into_iter().chain(others).filter(is_new).collect()
     }
 }
 

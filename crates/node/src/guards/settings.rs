@@ -142,8 +142,9 @@ impl GuardSettings {
     ) -> GuardFiles {
         if !config.upstreams.is_empty() {
             let name = format!("supplied-{}-{}", &network.key[..8], network.id);
-            let folder = Places { name, ..self.places(network) }.folder();
-            folder.into_iter().for_each(|folder| store.keep_pins_apart(folder));
+            if let Some((folder, earlier)) = (Places { name, ..self.places(network) }).folders() {
+                store.keep_pins_apart(folder, earlier);
+            }
             return GuardFiles::default();
         }
         GuardFiles::open(&self.places(network), self.keeps_second_file(), (config, store), options)

@@ -149,7 +149,7 @@ impl Store {
                         self.save_all(std::mem::take(&mut saves));
                     }
                     self.note_deleted(&keys);
-                    let is_gone = self.custody.index().delete(root, &keys, reports_seen);
+                    let is_gone = self.delete_claims(root, &keys, reports_seen);
                     deleted.extend(is_gone.then_some(root));
                 }
                 Write::Draining(is_draining) => {
@@ -208,6 +208,7 @@ impl Store {
         locked(&self.ages).on_wait(stamp);
         self.on_saved(promised.len(), &outcome);
         for (id, root, chunks, keys) in promised {
+            self.note_saved_items(root, chunks.is_empty().then_some(&keys));
             // A loss that another thread has noticed meanwhile is reported first, and must not be undone.
             self.post(|index| {
                 let is_held = index.get(root).is_some_and(|entry| {
@@ -221,7 +222,7 @@ impl Store {
 
     fn write_pins(&self) -> Result<(), Fault> {
         self.prepare_to_write()?;
-        Ok(locked(&self.pins).flush(&*self.disk, &self.seal)?)
+        Ok(self.flush_pins()?)
     }
 
     fn write_drain_mark(&self, is_draining: bool) -> Result<(), Fault> {
@@ -248,9 +249,7 @@ impl Store {
             Err(error) => {
                 let is_full = Fault::from(error) == Fault::Full || fault == Some(Fault::Full);
                 if is_full {
-                    let slots = locked(&self.hints).slots;
-                    let present = slots.reached.max(slots.told.unwrap_or(0));
-                    self.witness.mark_unwritten(&*self.disk, present);
+                    self.witness.mark_unwritten(&*self.disk, self.reached());
                 }
                 is_full
             }

@@ -4,6 +4,7 @@
 //! and stays due. Only the ages, the rates, the proposers and the address records may be lost, since that costs no promise.
 
 use std::io;
+use std::path::PathBuf;
 
 use swell_protocol::custody::{Admitting, DiskNews};
 use swell_protocol::wire::addresses::KnownRecord;
@@ -13,6 +14,7 @@ use super::Store;
 use crate::archive::ArchiveMark;
 use crate::error::Fault;
 use crate::mutex::locked;
+use crate::pins::ApartLog;
 use crate::slots::Slots;
 use crate::{addresses, admitting, ages, proposers, rates};
 
@@ -136,7 +138,7 @@ impl Store {
         let clocks = ages::read(disk, seal).unwrap_or_default();
         locked(&self.ages).merge(clocks);
         self.read_history(|_| true);
-        locked(&self.pins).forget_files();
+        locked(&self.pins).main.forget_files();
         self.read_pins();
         self.witness.read(disk, seal);
     }
@@ -190,14 +192,30 @@ impl Store {
         Ok(())
     }
 
-    /// Names a folder outside the data directory, for a follower's own records that no upstream keeps, and reads it.
-    pub fn keep_pins_apart(&self, folder: std::path::PathBuf) {
-        locked(&self.pins).keep_apart(folder);
+    /// Names a folder outside the data directory for a follower's own records, and those that earlier processes may have
+    /// used. It reads them all.
+    pub fn keep_pins_apart(&self, folder: PathBuf, earlier: Vec<PathBuf>) {
+        locked(&self.pins).apart = Some(ApartLog::new(folder, earlier));
         self.read_pins();
     }
 
+    /// Writes and syncs the records that are due. Only the data directory's log can fail.
+    pub(crate) fn flush_pins(&self) -> io::Result<()> {
+        let mut pins = locked(&self.pins);
+        let roots = pins.apart.as_mut().map(|it| it.flush(&self.seal)).unwrap_or_default();
+        if !roots.is_empty() {
+            self.announce(DiskNews::KeptApart(roots));
+        }
+        pins.main.flush(&*self.disk, &self.seal).map(drop)
+    }
+
     pub(crate) fn read_pins(&self) {
-        let (records, trouble) = locked(&self.pins).read(&*self.disk, &self.seal);
+        let mut pins = locked(&self.pins);
+        let (mut records, trouble) = pins.main.read(&*self.disk, &self.seal);
+        let (apart, cause) = pins.apart.as_mut().map(|it| it.read(&self.seal)).unwrap_or_default();
+        drop(pins);
+        records.extend(apart);
+        let trouble = trouble.or(cause);
         self.announce(DiskNews::Pins(records));
         self.announce(DiskNews::PinsUnread(trouble.is_some()));
         locked(&self.health).unread_pins = trouble;
@@ -224,7 +242,7 @@ impl Store {
         if has_ticked {
             log("ages", self.write_ages());
         }
-        let pins = if are_pins_due { locked(&self.pins).flush(disk, seal) } else { Ok(()) };
+        let pins = if are_pins_due { self.flush_pins() } else { Ok(()) };
         self.write_addresses();
         let outcomes = [
             ("traces", witness),

@@ -127,7 +127,13 @@ impl Tree {
                     }
                     Output::Recorded(_, is_kept) => it.recorded.push(is_kept),
                     Output::Disk(DiskJob::Pins { records, is_all: false }) => {
+                        let apart = records.iter().filter(|it| it.0 == crate::APART);
+                        let roots = Vec::from_iter(apart.map(|it| it.1.commitment.root()));
                         let outcome = it.records.as_mut().map(|it| it.extend(records));
+                        if outcome.is_some() {
+                            let news = Input::Disk(DiskNews::KeptApart(roots));
+                            it.custody.handle(self.net.now, &it.members, news);
+                        }
                         let news = Input::Disk(DiskNews::PinsSaved(outcome.ok_or(DiskError)));
                         it.custody.handle(self.net.now, &it.members, news);
                     }

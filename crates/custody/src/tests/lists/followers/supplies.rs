@@ -81,3 +81,31 @@ fn beside_an_upstream_that_keeps_no_records_a_supply_waits_for_the_followers_own
     );
     assert!(!tree.supply(node, 0).1);
 }
+
+#[test]
+fn a_folder_that_is_read_late_brings_back_a_supply_that_no_upstream_returns() {
+    let mut tree = Tree::new(Net::new(4, 0, by_default));
+    let node = tree.follow(&[0]);
+    let (root, has_succeeded) = tree.supply(node, 0);
+    assert!(has_succeeded && tree.has_record(0, root));
+    let mut folder = tree.followers[0].records.take().unwrap();
+    folder.retain(|it| it.0 == crate::APART);
+
+    tree.followers.clear();
+    tree.net.nodes[0].followers.clear();
+    let node = tree.follow(&[1]);
+    let is_in_doubt = |tree: &Tree| {
+        let custodian = tree.followers[0].custody.custodian();
+        (custodian.status().refilling, custodian.may_have_lost(tree.net.now, root))
+    };
+    assert_eq!(is_in_doubt(&tree), (false, false));
+    tree.input(node, Input::Disk(DiskNews::PinsUnread(true)));
+    tree.run(30);
+    assert_eq!(is_in_doubt(&tree), (true, true));
+    tree.input(node, Input::Disk(DiskNews::Pins(folder)));
+    tree.input(node, Input::Disk(DiskNews::PinsUnread(false)));
+    tree.run(30);
+    let Follower { custody, members, .. } = &tree.followers[0];
+    assert!(custody.custodian().facts(root, members).commitment.is_some());
+    assert!(!is_in_doubt(&tree).0);
+}
