@@ -1,4 +1,4 @@
-# C217: a stream that fails while it is finished is not withdrawn (open)
+# C217: a stream that fails while it is finished is not withdrawn (partly open)
 
 **Who found it.** The test of the clients.
 
@@ -6,6 +6,8 @@
 
 **The cause.** The last cut turns the stream into one that sends nothing more, and that state overrides a withdrawal.
 
-**The fix.** None yet. Letting the withdrawal through is not enough: the guard may have recorded the root, so a restarted node could still sign the block that its readers were told is abandoned.
+**The fix.** A stream whose HTTP body has ended is finished even if its client leaves, so its readers get the block.
 
-**Tests.** `test_readers_are_told_of_a_stream_that_fails_at_its_end`, which is expected to fail.
+**What is left.** A guard that fails. Letting the withdrawal through is not enough: a write that failed may still have reached the disk, and a restarted node would then sign the block that its readers were told is abandoned. The failing disk cannot record the withdrawal either. *Missing* is late, but true.
+
+**Tests.** `tests/run --bug C217`. The case of the failing disk is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** A leaver's chain gets no receipts.
 
-**What is left.** A supplied block that the leaver has fetched from another node still holds up its drain until it expires.
+A supplied block that the leaver has fetched is [O428](bug-O428-a-leaver-waits-for-a-fetched-supply.md).

@@ -105,7 +105,7 @@ pub enum Event {
         #[cfg_attr(feature = "http", schema(value_type = String))]
         root: Root,
     },
-    /// This reader was too slow, or cannot go on from where it was, or the node has skipped an equivocator's third block. The node's status lists the blocks that it may have missed.
+    /// This reader was too slow, or cannot go on from where it was, or the node has skipped an equivocator's third block, or was out of touch for over two thirds of a retention. The node's status lists the blocks that it may have missed.
     Lagged {
         /// How many events it lost, or zero if that is not known, as after a restart of the node.
         missed: u64,

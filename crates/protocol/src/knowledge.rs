@@ -111,6 +111,13 @@ impl<'a> Knowledge<'a> {
         })
     }
 
+    /// Why a spare may have confirmed a root with this node's key, unknown to this process.
+    pub fn cause_of_takeover(&self, root: Root) -> Option<Reason> {
+        let may_have_missed =
+            || self.custody.custodian().may_have_missed(self.now, root, self.custody.view());
+        (self.signer.has_spare(self.now) && may_have_missed()).then(|| self.cause_of_doubt())
+    }
+
     /// Fails if this node is an archive that may have lost a root's block within its term.
     pub fn has_not_lost(&self, root: Root) -> Result<(), Reason> {
         let is_lost = self.is_archive() && self.faults.lost_blocks.may_have_root(root);
@@ -300,6 +307,7 @@ impl<'a> Knowledge<'a> {
                 Err(self.cause_of_loss(root).unwrap_or_else(|| self.cause_of_doubt()))
             }
             Absence::Missing if is_deaf => Err(self.cause_of_doubt()),
+            Absence::Missing => self.cause_of_takeover(root).map_or(Ok(absence), Err),
             absence => Ok(absence),
         }
     }

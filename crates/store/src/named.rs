@@ -1,7 +1,7 @@
-//! The slots whose validator sets peers have named to an archive, so that it is known to lack none of them.
+//! The slots whose validator sets peers have named to this node, so that it is known to lack none of them.
 //!
 //! A set can begin and expire while a node is stopped, and the set before then seems to have had its slots. Each span
-//! is a mark, `FIRST-LAST.named`. A mark that is lost only makes the archive name no proposer for those slots.
+//! is a mark, `FIRST-LAST.named`. A mark that is lost only makes the node name no proposer and verify no certificate for those slots.
 
 use std::io;
 use std::ops::RangeInclusive;

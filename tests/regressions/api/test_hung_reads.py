@@ -56,3 +56,20 @@ def test_one_read_that_hangs_hides_no_other_supply_of_a_ready_node(network, trig
     node.disk.mend()
     require(node.chunk(second), "the disk does not read")
     assert net[2].fetch(second, 15_000) or not node.is_ready()
+
+
+@pytest.mark.bug("C427")
+def test_other_blocks_are_read_while_one_read_hangs(network, trigger):
+    """Only this node has them. In the control the one read fails."""
+    net = network(4, *ONE_PROPOSER)
+    first_block(net)
+    node, data = net[1], block(300_000)
+    first, second = node.supply(block(300_000)), node.supply(data)
+    node.restart()
+    net.advance(20)
+    node.wait_ready()
+    node.disk.fail(Fault.SLOW_READS if trigger else Fault.READS, delay_ms=60_000)
+    require(not node.fetch(first, 500), "the block was in memory")
+    node.disk.mend()
+    assert node.get(second, 10_000) == data
+    node.kill()

@@ -9,8 +9,6 @@ from rig import block, require
 
 
 @pytest.mark.bug("O77")
-@pytest.mark.open
-@pytest.mark.nightly
 def test_a_retained_block_can_be_published_again(network, trigger):
     """The default retention has ten minutes, however many slots those hold."""
     net, data = network(4, "--told-slots", schedule=[0]).up(), block()

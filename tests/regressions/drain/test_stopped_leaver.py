@@ -46,3 +46,19 @@ def test_a_leaver_that_has_stayed_for_the_retention_can_be_drained(network, trig
     done = leaver.swell("drain", "--timeout", 8)
     print(leaver.swell("doctor").stdout)
     assert done.returncode == 0, done.stdout
+
+
+@pytest.mark.bug("O428")
+@pytest.mark.nightly
+@pytest.mark.seconds(40)
+def test_a_leaver_that_has_fetched_a_supplied_block_can_be_drained(network, trigger):
+    net = network(5, "--slot-ms", 200, "--retained-slots", 100, "--schedule", 0).up()
+    leaver, first = net[4], net.slot() + 15
+    change_roster(net, "--remove", leaver.key, "--at-slot", first)
+    net.wait_for_slot(first + 90)
+    root = net[0].supply(data := block(3000))
+    if trigger:
+        require(leaver.get(root) == data, "the leaver does not get the block")
+    until(lambda: reason_of(leaver) == "left_set", 20, "its last set has not expired")
+    done = leaver.swell("drain", "--timeout", 8)
+    assert done.returncode == 0, done.stdout

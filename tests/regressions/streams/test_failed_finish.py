@@ -9,9 +9,13 @@ from rig import Fault, block, require, until
 
 
 @pytest.mark.bug("C217")
-@pytest.mark.open
-@pytest.mark.nightly
-@pytest.mark.parametrize("cause", ["the_client_leaves", "the_disk_fails"])
+@pytest.mark.parametrize(
+    "cause",
+    [
+        "the_client_leaves",
+        pytest.param("the_disk_fails", marks=[pytest.mark.open, pytest.mark.nightly]),
+    ],
+)
 def test_readers_are_told_of_a_stream_that_fails_at_its_end(network, trigger, cause):
     """In the control, the client leaves just before the end of its body."""
     net = network(4, *ONE_PROPOSER).up()

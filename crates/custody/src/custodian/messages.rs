@@ -1,9 +1,10 @@
 //! Passes each peer's message to its part: from a link, through a relay, or from a process on standby.
 
 use swell_codec::Commitment;
+use swell_types::seam::Command;
 use swell_types::wire::repair::{Body, Items, Letter, RelayedPage, Repair, Sequel, Topic};
 use swell_types::wire::{List, Spare};
-use swell_types::{PeerId, Term};
+use swell_types::{Checked, Header, Offence, PeerId, Term};
 
 use super::Custodian;
 use crate::chain::validator_key;
@@ -83,6 +84,7 @@ impl Custodian {
                     repairer.on_has_records(cx, holdings, peer);
                 }
             }
+            Repair::Straggler { ref header } => self.on_straggler(cx, peer, **header),
             Repair::AskMember => Admission::on_ask_member(cx, peer),
             Repair::Member { slot } => pins.admission.on_member(cx, peer, slot),
             Repair::Prolonged { slots } => {
@@ -109,6 +111,20 @@ impl Custodian {
                 }
             }
         }
+    }
+
+    /// An upstream has accepted a header that may be about to expire.
+    fn on_straggler(&mut self, cx: &mut Cx, peer: PeerId, header: Header) {
+        if peer.index() >= cx.config.upstreams.len() || self.holdings.is_accepted(&header) {
+            return;
+        }
+        let Some(checked) = Checked::header(header, &cx.config.chain) else {
+            return cx.command(Command::Ban(peer, Offence::BadHeader));
+        };
+        self.on_header(cx, checked);
+        // Its list names it as a holder, and vouches for a header whose proposer this node was not told.
+        self.repairer.read_blocks(cx.now, peer);
+        self.repairer.ask_for_lists(cx, &mut self.holdings);
     }
 
     /// The pages that answer a comparison.

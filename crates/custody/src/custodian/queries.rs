@@ -48,6 +48,13 @@ impl Custodian {
             || (is_earlier && is_refilling && self.repairer.may_have_lost(&self.holdings, root))
     }
 
+    /// True from the start of a pause or a cut until this node has read what it has missed, and has its part of this root.
+    pub fn may_have_missed(&self, now: Time, root: Root, view: &View) -> bool {
+        view.is_partitioned
+            || self.is_paused(now)
+            || self.repairer.may_have_lost(&self.holdings, root)
+    }
+
     /// True if a root is owed for a slot in which another process may have had this node's key.
     pub(crate) fn is_of_earlier_process(&self, now: Time, root: Root) -> bool {
         let entry = self.holdings.ledger.get(root).filter(|_| self.holdings.owes(now, root));

@@ -3,7 +3,7 @@
 //! An answer says *expired* only if that is certain. Here the doubt runs the other way: a slot counts as retained only
 //! if peers still list all its blocks, whatever retention they have had meanwhile.
 
-use swell_types::{Membership, Slot, Time};
+use swell_types::{Membership, Slot, Time, quorum};
 
 use super::Custody;
 use crate::catch_up::Gap;
@@ -15,7 +15,7 @@ pub struct Retained {
     pub oldest: Slot,
     /// Peers have deleted blocks of earlier slots. That is beyond `oldest` only while the chain replays.
     pub deleted_before: Slot,
-    /// Like `oldest`, by a slot that a peer is known to be in. A false slot or clock of this node's does not raise it.
+    /// Like `oldest`, by a slot that a peer is known to be in. A false slot of this node's raises it only while no peer is linked.
     pub expired_before: Slot,
     /// This node deletes no block from this slot on. An archive's is far earlier than `oldest`.
     pub deletable_before: Slot,
@@ -42,12 +42,18 @@ impl Custody {
             let first_live = *calendar.live(slot).start();
             calendar.oldest_for_clients(slot).min(aged).max(deleted.min(first_live))
         };
+        // With no peer to ask, only the chain and the running time show that told slots expire.
+        let is_unheard = !members.follows_clock()
+            && env.live_peers().next().is_none()
+            && !quorum::is_own(members);
+        let unheard = is_unheard
+            .then(|| calendar.oldest_for_clients(own).min(custodian.holdings.aged_slot(now)));
         let archived_from =
             retention.archive.is_on().then(|| retention.archive.oldest_for_clients());
         Retained {
             oldest: oldest_in(view.latest.clamp(own, *members.live_slots().end().max(&own))),
             deleted_before: deleted,
-            expired_before: oldest_in(own.min(view.latest)),
+            expired_before: oldest_in(own.min(view.latest)).max(unheard.unwrap_or(0)),
             deletable_before: archived_from.into_iter().fold(oldest_in(supported), Slot::min),
             first_live: *calendar.live(supported).start(),
             gap_ended_at: custodian.repairer.last_gap(Gap::Brief),

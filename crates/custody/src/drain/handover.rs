@@ -55,6 +55,8 @@ pub struct Handover {
     pub is_standby: bool,
     /// The slot that each validator has named in its last refusal of this key. A leaver hears no other.
     refusals: BTreeMap<PeerId, Slot>,
+    /// The last live slot at the time when this process first had a latest set without its key.
+    learnt_leaving: Option<Slot>,
 }
 
 /// The rule by which the debts were last counted.
@@ -73,11 +75,15 @@ impl Tally {
     }
 }
 
-/// True if all of a root's claims are of published blocks that this node got after it had left the set.
-fn is_fetched_after_leaving(cx: &Cx, entry: &Entry) -> bool {
-    entry.claims().all(|claim| match claim {
-        Claim::Fetched { header: Some(header), .. } => had_left_by(cx, header.slot),
-        _ => claim.signed().is_some_and(|header| had_left_by(cx, header.slot)),
+/// True if all of a root's claims are of blocks that this node fetched after it had left the set. A set can be given late,
+/// so this key may have confirmed any block up to the slot in which it `learnt` that it leaves.
+fn is_fetched_after_leaving(cx: &Cx, entry: &Entry, learnt: Slot) -> bool {
+    entry.claims().all(|claim| {
+        let slot = match claim {
+            Claim::Fetched { header, slot } => header.map(|it| it.slot).or(*slot),
+            _ => claim.signed().map(|header| header.slot),
+        };
+        slot.is_some_and(|slot| slot > learnt && had_left_by(cx, slot))
     })
 }
 
@@ -238,7 +244,7 @@ impl Handover {
             is_term_over(cx, debt.slot, debt.until)
                 || (cx.now >= debt.until && debt.slot < first_retained)
         };
-        let has_left = cx.view.has_left || refused_in.is_some();
+        let left = self.learnt_leaving.filter(|_| cx.view.has_left || refused_in.is_some());
         let have_ended = |root| {
             let is_on_disk = |entry: &Entry| !entry.readable().is_empty() || entry.has_unreadable();
             let is_held = ledger.get(root).is_some_and(is_on_disk) || holdings.is_buffered(root);
@@ -246,8 +252,12 @@ impl Handover {
             let is_supply =
                 |it: &Entry| it.lease(ClaimKey::Pinned).or(it.lease(ClaimKey::Adopted)).is_some();
             let is_pinned = ledger.get(root).is_some_and(is_supply);
-            let is_unconfirmed =
-                || has_left && ledger.get(root).is_some_and(|it| is_fetched_after_leaving(cx, it));
+            let is_unconfirmed = || {
+                ledger
+                    .get(root)
+                    .zip(left)
+                    .is_some_and(|it| is_fetched_after_leaving(cx, it.0, it.1))
+            };
             (cx.is_follower() && !is_pinned)
                 || is_unconfirmed()
                 || (!is_held && holdings.jobs.is_unawaited(root))
@@ -258,6 +268,12 @@ impl Handover {
 
     pub fn on_tick(&mut self, cx: &mut Cx, holdings: &Holdings, repairer: &Repairer) {
         self.has_listed |= !repairer.is_listing();
+        let is_leaving =
+            cx.members.epochs().last().is_some_and(|it| it.find(&cx.members.key()).is_none());
+        let last_live =
+            *cx.members.calendar().live(cx.frontier().max(holdings.reached.highest())).end();
+        self.learnt_leaving =
+            (is_leaving && !holdings.is_unread()).then(|| self.learnt_leaving.unwrap_or(last_live));
         if self.flag == Flag::Failed {
             self.write_flag(cx);
         }

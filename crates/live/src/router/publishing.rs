@@ -42,7 +42,7 @@ impl Live {
     }
 
     pub(super) fn on_publish(&mut self, slot: Slot, block: Arc<Encoded>) {
-        if !self.peers.members.is_my_slot(slot) || slot < self.peers.members.oldest_slot() {
+        if !self.peers.members.is_my_slot(slot) || slot < self.peers.members.oldest_with_epoch() {
             return;
         }
         let signed = Checked::sign(&self.config, slot, block.commitment());

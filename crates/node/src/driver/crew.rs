@@ -24,8 +24,8 @@ pub struct Crew {
     jobs: Arc<AtomicUsize>,
     max_jobs: usize,
     dropped_at: Arc<OnceLock<Instant>>,
-    /// When a thread last began a job, unless it has ended that.
-    began_at: Arc<Mutex<Option<Instant>>>,
+    /// When each thread began its present job, if it has one.
+    began_at: Arc<Mutex<Vec<Option<Instant>>>>,
 }
 
 impl Drop for Crew {
@@ -41,11 +41,12 @@ impl Crew {
         let (waiting, jobs) = (Mutex::new(waiting), Arc::<AtomicUsize>::default());
         let dropped_at = Arc::<OnceLock<Instant>>::default();
         let (unfinished, ended_at) = (jobs.clone(), dropped_at.clone());
-        let began_at = Arc::<Mutex<_>>::default();
+        let began_at = Arc::new(Mutex::new(vec![None; threads]));
         let noted_at = began_at.clone();
-        pool(name, threads, nice)?.spawn_broadcast(move |_| {
+        pool(name, threads, nice)?.spawn_broadcast(move |thread| {
             let next = || waiting.lock().ok()?.recv().ok();
-            let note = |at| *noted_at.lock().unwrap_or_else(PoisonError::into_inner) = at;
+            let note =
+                |at| noted_at.lock().unwrap_or_else(PoisonError::into_inner)[thread.index()] = at;
             while let Some(job) = next() {
                 if ended_at.get().is_none_or(|at| at.elapsed() < WIND_DOWN) {
                     note(Some(Instant::now()));
@@ -58,10 +59,10 @@ impl Crew {
         Ok(Self { queue, jobs, max_jobs, dropped_at, began_at })
     }
 
-    /// How long a crew of one thread has been at its present job.
+    /// How long the oldest job that is under way has lasted.
     pub fn busy_for(&self) -> Duration {
-        let began_at = *self.began_at.lock().unwrap_or_else(PoisonError::into_inner);
-        began_at.map_or(Duration::ZERO, |at| at.elapsed())
+        let began_at = self.began_at.lock().unwrap_or_else(PoisonError::into_inner);
+        began_at.iter().flatten().min().map_or(Duration::ZERO, Instant::elapsed)
     }
 
     /// Queues a job, unless the queue is full.

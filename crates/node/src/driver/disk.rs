@@ -1,4 +1,4 @@
-//! The threads that use the disk: one for each of the store's [`Queue`]s, and three for chores.
+//! The threads that use the disk: some for each of the store's [`Queue`]s, and three for chores.
 
 use std::io;
 use std::sync::Arc;
@@ -16,6 +16,9 @@ use crate::reserver::Reserver;
 
 /// The store bounds its own queues. This only has to hold a job for each read that waits there.
 const MAX_JOBS: usize = 1024;
+
+/// A read can hang on a bad sector, and the other blocks must still be served. The protocol has one read for each root.
+const READERS: usize = 4;
 
 /// Chores come every second, and more often when slots are short or the node publishes.
 const RETRY_GAP: Duration = Duration::from_millis(500);
@@ -52,7 +55,7 @@ impl DiskThreads {
             store,
             mailer,
             writer: Crew::new("custody", 1, 6, MAX_JOBS)?,
-            reader: Crew::new("reader", 1, 6, MAX_JOBS)?,
+            reader: Crew::new("reader", READERS, 6, MAX_JOBS)?,
             looker: Crew::new("looker", 1, 0, MAX_JOBS)?,
             retrier: None,
             retried_at: None,
@@ -77,7 +80,7 @@ impl DiskThreads {
         self.writer.busy_for()
     }
 
-    /// How long the present read of a block has lasted. All other reads of blocks wait behind it.
+    /// How long the oldest read of a block that is under way has lasted.
     pub fn read_time(&self) -> Duration {
         self.reader.busy_for()
     }

@@ -269,6 +269,10 @@ impl Driver {
         self.tend_sets();
         self.expire_streams();
         self.feeder.tick(self.engine.swarm());
+        if self.feeder.take_lag() {
+            let scale = self.swarm().live().members().scale();
+            self.clients.events.push(crate::Event::Lagged { missed: 0 }, scale);
+        }
         self.disk.reserve_ahead(self.now.time, self.engine.swarm(), &self.guards);
         self.guards.warn_of_spare(self.swarm());
         self.guards.files.log_fault();

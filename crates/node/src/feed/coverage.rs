@@ -61,6 +61,12 @@ impl Coverage {
         self.filled = self.filled.split_off(&covered.end);
     }
 
+    /// Makes an outage of covered slots. It joins the next one, so that one absence has one line.
+    pub fn doubt(&mut self, slots: RangeInclusive<Slot>) {
+        let next = self.outages.pop_front().unwrap_or(slots.clone());
+        self.outages.push_front(*slots.start().min(next.start())..=*slots.end().max(next.end()));
+    }
+
     /// Takes back the slots from this one on, since they were covered under a false slot.
     pub fn retract(&mut self, first: Slot) {
         if let Some(covered) = &mut self.covered {

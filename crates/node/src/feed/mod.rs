@@ -22,6 +22,7 @@ mod item;
 mod losses;
 mod order;
 mod reader;
+mod stragglers;
 mod trimmer;
 mod writer;
 
@@ -47,6 +48,7 @@ pub(crate) use self::item::text as cursor_text;
 pub use self::item::{FeedBlock, FeedGap, FeedItem, FeedOutage, GapReason};
 use self::losses::{Losses, ShownLosses};
 pub use self::reader::{FeedReader, FeedRequest};
+use self::stragglers::Stragglers;
 use self::writer::Writer;
 
 /// Hints that wait while the feed's thread waits for the disk. Beyond these, it looks through all of custody instead.
@@ -108,6 +110,8 @@ struct Chain {
     last_live: Slot,
     /// True if no slot has several proposers.
     has_one_proposer: bool,
+    /// True at a validator that is not in the current set. It hears of blocks only from lists, and none comes unasked.
+    is_outside: bool,
     standing: Standing,
 }
 
@@ -157,6 +161,10 @@ pub struct Feeder {
     /// When the next report of what the node lacks is due.
     report_at: Time,
     hearing: Hearing,
+    /// The end of the slots that this process has last heard, and when that was.
+    heard: Option<(Slot, Stragglers)>,
+    /// True if blocks may have expired unheard, until that is taken.
+    has_lagged: bool,
     losses: ShownLosses,
     /// The roots that the feed's thread wants fetched. Each list replaces the last.
     wanted: Receiver<Vec<Root>>,
@@ -202,6 +210,8 @@ impl Feeder {
             ticked_at: Time::ZERO,
             report_at: Time::ZERO,
             hearing: Hearing::Broken,
+            heard: None,
+            has_lagged: false,
             losses,
             wanted,
             fetcher: Fetcher::default(),
@@ -240,7 +250,19 @@ impl Feeder {
         self.report_at = swarm.now() + LACKING_POLL;
         let is_thorough = self.scans.of_ledger.swap(false, Ordering::Relaxed);
         let heard = self.hearing.heard(self.chain.standing, self.chain.retained, is_thorough);
+        if let Some(heard) = &heard {
+            let at @ (now, retained) = (Instant::now(), self.chain.retained);
+            let (end, stragglers) = self.heard.get_or_insert((Slot::MAX, Stragglers::new(0)));
+            self.has_lagged |= stragglers.was_long_away(at, *end, heard.start);
+            stragglers.on_heard(now, retained);
+            *end = heard.end;
+        }
         Report { lacking: swarm.lacking(is_thorough), is_thorough, heard }
+    }
+
+    /// Whether the node has been out of touch since the last call, for so long that some blocks may get no event.
+    pub fn take_lag(&mut self) -> bool {
+        std::mem::take(&mut self.has_lagged)
     }
 
     /// What custody must be told so that the feed gets the blocks that it lacks. Must be called about once a second,
@@ -308,6 +330,7 @@ impl Chain {
             first_live,
             last_live,
             has_one_proposer,
+            is_outside: !swarm.is_follower() && swarm.live().members().is_outside(),
             standing,
         }
     }

@@ -18,6 +18,7 @@ use swell_protocol::{BlockId, Slot};
 use swell_store::{FeedEntry, FeedLog};
 
 use super::coverage::Coverage;
+use super::stragglers::Stragglers;
 use super::{Chain, Report, Standing};
 
 /// How long a block waits for those of lower slots. It is the time in which a block is due.
@@ -31,7 +32,7 @@ const FETCHED_ROOTS_PER_SLOT: usize = 2;
 #[derive(Clone, Copy)]
 struct Awaited {
     since: Instant,
-    /// True if the block's time passed while the node was away.
+    /// True if the block's time passed while the node was away, or outside the set.
     is_missed: bool,
 }
 
@@ -58,6 +59,7 @@ pub struct Order {
     highest: Slot,
     chain: Chain,
     coverage: Coverage,
+    stragglers: Stragglers,
     /// False until a thorough report has made up for the hints that came before this order.
     has_all_hints: bool,
     absence: Option<Absence>,
@@ -87,6 +89,7 @@ impl Order {
             highest: log.floor().saturating_sub(1),
             chain: Chain::default(),
             coverage: Coverage::new(log.complete.clone()),
+            stragglers: Stragglers::new(log.floor()),
             has_all_hints: false,
             absence: Some(Absence { since: now, report_at: now + PATIENCE }),
             present_at: None,
@@ -118,9 +121,26 @@ impl Order {
         let has_begun = self.coverage.covered().is_some() || !self.ready.is_empty();
         if let Some(heard) = heard.filter(|_| has_begun) {
             self.forget_false_slots();
-            self.begin();
-            self.coverage.cover(heard);
+            self.cover(now, heard);
+            self.stragglers.on_heard(now, chain.retained);
         }
+    }
+
+    /// Covers all slots before the end of `heard`. Those before its start have expired.
+    fn cover(&mut self, now: Instant, heard: Range<Slot>) {
+        self.begin();
+        let is_filled = |slot: Slot| {
+            let blocks = first_of(slot, [0; 32])..first_of(slot.saturating_add(1), [0; 32]);
+            let known = self.given.range(blocks.clone()).chain(self.gaps.range(blocks.clone()));
+            let due = self.ready.range(blocks.clone()).map(|it| it.0);
+            let due = due.chain(self.awaited.range(blocks).map(|it| it.0));
+            self.chain.has_one_proposer && known.chain(due).next().is_some()
+        };
+        let covered = self.coverage.covered().unwrap_or_default();
+        let doubted =
+            self.stragglers.take((now, self.chain.retained), covered, heard.start, is_filled);
+        self.coverage.cover(heard);
+        doubted.into_iter().for_each(|slots| self.coverage.doubt(slots));
     }
 
     /// The node has its headers again. A brief doubt, as after a leap of the slot, has missed no block.
@@ -162,6 +182,7 @@ impl Order {
                 self.chain.standing == Standing::Refilling && block.slot < self.chain.first_live;
             // Peers' lists end before the live slots, whose headers may follow.
             let is_missed = is_missed
+                || self.chain.is_outside
                 || self.returned.is_some_and(|(at, slot)| now < at + HOLD && block.slot < slot);
             self.awaited.insert(block, Awaited { since: now, is_missed });
             self.on_known(block);
@@ -286,8 +307,7 @@ impl Order {
             // The disk's older blocks go first, and each is an entry that leaps.
             let end = entry.map_or(expired_before, |it| it.first_slot().min(expired_before));
             if is_leap || (is_time && self.coverage.covered().is_some()) {
-                self.begin();
-                self.coverage.cover(end..end);
+                self.cover(now, end..end);
             }
         }
         let outage = self.coverage.take_outage().map(RangeInclusive::into_inner);

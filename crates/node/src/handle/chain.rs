@@ -207,11 +207,9 @@ impl Node {
     /// last slot leaves room for no other, or peers have named it.
     pub(crate) async fn stored_set(&self, slot: Slot) -> Result<(ChainId, Arc<Epoch>), Error> {
         let place = move |driver: &mut Driver| {
-            let live = driver.swarm().live();
-            let is_named = live.members().have_peers_named_set(slot);
-            Some((live.chain(), driver.stored_set_of(slot)?, is_named))
+            Some((driver.swarm().live().chain(), driver.stored_set_of(slot)?))
         };
-        let (chain, first_slot, is_named) =
+        let (chain, (first_slot, is_named)) =
             self.ask(place).await?.ok_or(Error::NoValidatorSet(slot))?;
         let read = move |store: &Store| match sets::read(store.epochs(), first_slot) {
             Kept::Intact(set) if set.last_slot.map_or(is_named, |last| slot <= last) => {

@@ -90,7 +90,9 @@ pub async fn write_stream(
         let advice = "the body was cut short, so the stream is abandoned; use a later slot";
         writer.write(&part.map_err(|_| Failure::bad_request(advice))?)?;
     }
-    published(&node, slot, writer.finish().await?, query).await
+    // A stream cannot be withdrawn once a guard may have its root, so it is finished even if the client leaves now.
+    let publication = tokio::spawn(writer.finish()).await.map_err(|_| Error::Stopped)??;
+    published(&node, slot, publication, query).await
 }
 
 /// Read a block as it arrives

@@ -83,7 +83,7 @@ async fn expires_and_is_supplied(step: u64) {
     for slot in (step..=300).step_by(step as usize) {
         advance(&nodes, slot).await;
     }
-    eventually(async || !crate::common::so_far(nodes[1].custody(root)).is_empty()).await;
+    eventually(async || !nodes[1].custody(root).unwrap().is_empty()).await;
     advance(&nodes, 305).await;
     // Each node first asks its peers whether they have come as far.
     for node in &nodes {

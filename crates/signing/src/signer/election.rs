@@ -171,6 +171,11 @@ impl Signer {
         self.twins.has_yielded(now)
     }
 
+    /// True if this process has heard a twin stand by, which may take the key whenever this one is out of touch.
+    pub fn has_spare(&self, now: Time) -> bool {
+        self.twins.has_yielded(now) || self.twins.has_lost_spare(now)
+    }
+
     /// A voter passes on the key's last release.
     pub(super) fn on_released(&mut self, now: Time, members: &Membership, release: &Release) {
         let (chain, key) = (self.config.chain, members.key());

@@ -171,6 +171,7 @@ fn repairs(header: Header) -> Vec<(&'static str, Control)> {
         ("Repair::Part", Repair::Part { nonce, root, chunks: (2..5).into() }),
         ("Repair::KeepPins", Repair::KeepPins { name: [7; 32] }),
         ("Repair::KeepingPins", Repair::KeepingPins { has_records: true }),
+        ("Repair::Straggler", Repair::Straggler { header: Box::new(header) }),
         ("Repair::Check", Repair::Check { root }),
         ("Repair::Holds", Repair::Holds { root, seen_in: Some(7) }),
         ("Repair::Offer", Repair::Offer { nonce, blocks: List(vec![(header.commitment, term)]) }),

@@ -2,6 +2,8 @@
 //!
 //! Peers name the sets of the retained slots, so a node that is in step lacks none of those. An archive records the
 //! slots for which that has held. In any other slot it may have missed a set, and it names no proposer there.
+//!
+//! Any other node records those slots only once their set has ended, so that it can verify their certificates after a restart.
 
 use std::ops::RangeInclusive;
 
@@ -53,6 +55,25 @@ impl Archived {
         }) {
             self.recorded = Some(self.named.clone());
         }
+    }
+
+    /// Takes in the sets that have ended, and that peers have named. Only those with a retained slot are sure to have files.
+    pub fn follow_ended(&mut self, members: &Membership) {
+        for pair in members.epochs().windows(2).filter(|it| it[0].last_slot().is_none()) {
+            let (first, last) = (pair[0].first_slot(), pair[1].first_slot() - 1);
+            if (members.oldest_slot()..members.slot()).contains(&last)
+                && !(self.named.contains(first) && self.named.contains(last))
+                && [first, last].into_iter().all(|slot| members.known_set(slot).is_some())
+            {
+                self.named.add(first..=last);
+                self.recorded = Some(self.named.clone());
+            }
+        }
+    }
+
+    /// Another directory may lack the files of the recorded sets.
+    pub fn forget(&mut self) {
+        (self.named, self.recorded) = Default::default();
     }
 
     pub fn record(&self) -> Option<NamedSlots> {

@@ -59,7 +59,7 @@ impl Driver {
         let members = self.swarm().live().members();
         let first_slot = self.sets.begun_by(slot).filter(|_| slot <= members.slot())?;
         let is_named = (members.have_peers_named_set(slot) && !members.is_in_lacked_past(slot))
-            || self.sets.archived.is_named(slot);
+            || (self.swarm().is_archive() && self.sets.archived.is_named(slot));
         let is_whole = !self.lacks_set(slot) && self.sets.deleted(first_slot, slot).is_none();
         is_whole.then_some((first_slot, is_named))
     }
@@ -81,6 +81,8 @@ impl Driver {
             if std::mem::replace(&mut archived.asked, unnamed) != unnamed {
                 self.handle(swell_protocol::tips::Input::Unnamed(unnamed));
             }
+        } else if self.sets.unlisted.is_none() && swarm.is_caught_up() {
+            archived.follow_ended(swarm.live().members());
         }
     }
 
@@ -205,14 +207,19 @@ impl Driver {
         self.has_only_file_of_set(first_slot).then(|| self.disk.store().clone())
     }
 
-    /// Where the set of `slot` begins, if it has left memory and nothing is known against the disk's.
-    pub fn stored_set_of(&self, slot: Slot) -> Option<Slot> {
-        let first_slot = self.sets.begun_by(slot).filter(|&it| self.has_only_file_of_set(it))?;
+    /// Where the set of `slot` begins, if only the disk has it or the record that peers have named it, and nothing is known
+    /// against it. The flag says that peers have named it.
+    pub fn stored_set_of(&self, slot: Slot) -> Option<(Slot, bool)> {
+        let (members, was_named) =
+            (self.swarm().live().members(), self.sets.archived.is_named(slot));
+        let was_named = was_named && !self.lacks_set(slot) && members.is_before_named_sets(slot);
+        let first_slot =
+            self.sets.begun_by(slot).filter(|&it| was_named || self.has_only_file_of_set(it))?;
         let is_sound = self.sets.sequence[&first_slot] == State::Sound
             && self.sets.unlisted.is_none()
             && self.sets.deleted(first_slot, slot).is_none()
             && self.withdrawn_sets().all(|it| it.0 != first_slot);
-        is_sound.then_some(first_slot)
+        is_sound.then_some((first_slot, was_named || members.have_peers_named_set(slot)))
     }
 
     /// The first slots of so many sets, from that of a slot on, each with its set if that is in memory.
@@ -359,6 +366,9 @@ impl Driver {
     /// Another directory has taken the place of the one that was listed.
     pub(in crate::driver) fn list_sets_again(&mut self) {
         self.sets.unlisted = Some("the data directory has been replaced".into());
+        if !self.swarm().is_archive() {
+            self.sets.archived.forget();
+        }
         self.tend_sets();
     }
 

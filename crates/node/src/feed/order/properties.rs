@@ -94,6 +94,7 @@ impl World {
             slot: own,
             first_live: own.saturating_sub(LEEWAY),
             last_live: own + LEEWAY,
+            is_outside: false,
             has_one_proposer: self.proposers == 1,
             standing: if is_unsure { Standing::Unsure } else { Standing::InStep },
         }

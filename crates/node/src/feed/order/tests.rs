@@ -16,7 +16,7 @@ fn block(slot: Slot, proposer: u8, root: u8) -> BlockId {
 fn chain(slot: Slot, standing: Standing) -> Chain {
     let (oldest, first_live) = (slot.saturating_sub(100), slot.saturating_sub(4));
     let retained = Retained { oldest, expired_before: oldest, first_live, ..Retained::default() };
-    Chain { retained, slot, first_live, last_live: slot + 4, has_one_proposer: false, standing }
+    Chain { retained, slot, first_live, last_live: slot + 4, standing, ..Chain::default() }
 }
 
 impl Rig {
@@ -147,7 +147,7 @@ fn slots_that_expired_unheard_are_an_outage() {
     rig.restart(2000);
     rig.ready([1950]);
     rig.hear(2000);
-    assert_eq!(rig.after(AT_ONCE), "outage:996-1899 1950");
+    assert_eq!(rig.after(AT_ONCE), "outage:900-1899 1950");
 }
 
 #[test]
@@ -194,7 +194,7 @@ fn an_outage_names_no_slot_whose_only_block_comes() {
     rig.order.chain.has_one_proposer = true;
     rig.ready([50, 98, 99]);
     rig.hear(200);
-    assert_eq!(rig.after(AT_ONCE), "outage:6-49 outage:51-97 50 98 99");
+    assert_eq!(rig.after(AT_ONCE), "outage:0-49 outage:51-97 50 98 99");
 }
 
 #[test]
@@ -202,7 +202,7 @@ fn a_node_that_stays_unsure_reports_the_slots_that_expire() {
     let mut rig = Rig::in_slot(10);
     rig.restart(200);
     rig.ready([200]);
-    assert_eq!(rig.after(PATIENCE), "outage:6-99 200");
+    assert_eq!(rig.after(PATIENCE), "outage:0-99 200");
     rig.doubt(350);
     assert_eq!(rig.after(PATIENCE), "outage:100-249");
 }
@@ -263,7 +263,7 @@ fn a_false_jump_of_the_whole_chain_hides_no_later_outage() {
     rig.restart(200);
     rig.hear(200);
     rig.lacks(&[], &[150]);
-    assert_eq!(rig.after(PATIENCE), "outage:6-99 outage:150-150");
+    assert_eq!(rig.after(PATIENCE), "outage:0-99 outage:150-150");
     assert_eq!(rig.order.complete(), Some(0..196));
 }
 
@@ -274,7 +274,7 @@ fn no_block_is_held_back_until_it_is_deleted() {
     rig.headers([7]);
     rig.ready([6, 8, 20]);
     rig.order.chain.retained.deletable_before = 7;
-    assert_eq!(rig.after(AT_ONCE), "6");
+    assert_eq!(rig.after(AT_ONCE), "outage:0-4 6");
     rig.hear(105);
     assert_eq!(rig.after(AT_ONCE), "");
     rig.order.chain.retained = Retained { oldest: 9, deletable_before: 9, ..Retained::default() };
@@ -292,4 +292,40 @@ fn a_chain_that_begins_at_a_high_slot_is_no_outage() {
     rig.hear(1_000_000);
     assert_eq!(rig.after(AT_ONCE), "");
     assert_eq!(rig.order.complete(), Some(999_900..999_996));
+}
+
+#[test]
+fn an_absence_of_most_of_a_retention_reports_the_empty_slots_that_expired_in_it() {
+    for (back_in, said) in [(255, ""), (270, "outage:103-169"), (400, "outage:103-299")] {
+        let mut rig = Rig::in_slot(10);
+        (11..=200).for_each(|slot| rig.hear(slot));
+        rig.order.chain.has_one_proposer = true;
+        rig.ready(100..103);
+        rig.after(AT_ONCE);
+        rig.now += HOLD;
+        let chain = Chain { has_one_proposer: true, ..chain(back_in, Standing::InStep) };
+        let heard = Some(chain.retained.oldest..chain.first_live);
+        let report = Report { lacking: Lacking::default(), is_thorough: true, heard };
+        rig.order.on_chain(rig.now, chain, Some(report));
+        assert_eq!(rig.after(AT_ONCE), said);
+    }
+}
+
+#[test]
+#[should_panic = "slot 105 has no line"]
+fn known_issue_a_straggler_that_expires_in_a_short_absence_gets_a_line() {
+    let mut rig = Rig::in_slot(10);
+    (11..=200).for_each(|slot| rig.hear(slot));
+    // The block of slot 105 spreads in slot 201.
+    rig.restart(220);
+    rig.hear(220);
+    assert!(rig.after(PATIENCE).contains("outage"), "slot 105 has no line");
+}
+
+#[test]
+fn a_validator_outside_the_set_fetches_each_block_at_its_header() {
+    let mut rig = Rig::in_slot(10);
+    rig.order.chain.is_outside = true;
+    rig.headers([9]);
+    assert_eq!(rig.order.wanted(rig.now, 9).len(), 1);
 }
