@@ -52,7 +52,6 @@ It began its blocks 6 s after a start. The build without claims gave 1.02, 1.16 
 
 ## What is left
 
-- **A voter that loses its marks, lies, or has two hosts.** Among four, two quorums share one voter. Voters would need numbered lives, and a start that copies its peers' marks.
+- **A voter that lies.** Among four, two quorums share one voter. One that loses its marks or has two hosts is the subject of [a later entry](voters-that-lose-their-marks.md), and so are sets.
 - **Quorums that need not meet:** one peer of two, a key with much stake, or many validators behind NAT. They are those of the grants, and keep such keys signing with 30% offline.
 - **A snapshot or clone of a running node,** which inherits its marks.
-- **A claim does not name its validator set.** Two hosts that go by different sets have different voters. Only the older rule guards that: a node signs nothing once a third of the stake names a set that it lacks.

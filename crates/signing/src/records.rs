@@ -45,6 +45,11 @@ impl Records {
         self.spans.keys().all(|it| it == key)
     }
 
+    /// The last slot that any key is known to have signed.
+    pub fn last_slot(&self) -> Option<Slot> {
+        self.spans.values().filter_map(|it| it.last()).map(|[_, last]| last.slot).max()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.spans.is_empty()
     }

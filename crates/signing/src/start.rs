@@ -23,6 +23,7 @@ pub(crate) struct Start {
     is_launch: Option<bool>,
     /// True if a witness has shown that the disk is old or emptied.
     is_disk_stale: bool,
+    is_rolled_back: bool,
     /// True once every validator has answered. Later answers may show what has been signed since the start.
     has_heard_all: bool,
     /// True if the disk is no copy that was taken while its last process ran.
@@ -36,6 +37,7 @@ impl Start {
             slot: members.slot(),
             is_launch: None,
             is_disk_stale: false,
+            is_rolled_back: false,
             has_heard_all: false,
             follows_stop: false,
         }
@@ -44,6 +46,21 @@ impl Start {
     /// A witness has shown a later signature than the disk has, or the disk is new and the chain is not.
     pub fn on_stale_disk(&mut self) {
         self.is_disk_stale |= !self.has_heard_all;
+    }
+
+    /// The disk is a snapshot of a running node, and inherits marks whose signatures it lacks.
+    pub fn on_rollback(&mut self) {
+        self.is_rolled_back = true;
+    }
+
+    /// Gives, once, the slot in which the original of such a disk may last have signed.
+    pub fn take_rollback(&mut self, inquiry: &Inquiry) -> Option<Slot> {
+        inquiry.start().filter(|_| std::mem::take(&mut self.is_rolled_back))
+    }
+
+    /// Whether the chain was in its first slot, once that is known.
+    pub fn is_launch(&self) -> Option<bool> {
+        self.is_launch
     }
 
     pub fn is_disk_stale(&self) -> bool {

@@ -165,17 +165,27 @@ impl Witness {
         cx.outputs.push_back(crate::Output::Missed(last));
     }
 
-    /// A disk with no role is taken for a spare's if it was told slots beyond the chain's first, and shows no other key's
-    /// block and no signature of its own. Only a chain that can pass a slot with no block leaves such a disk otherwise.
+    /// A disk with no role may be a spare's, which is told slots and sees no blocks. If it has none of its last two heights, its
+    /// twin may have signed the last slots, so it signs those only once every validator has answered. It is no witness of
+    /// them either, if it shows no other key's block and no signature of its own. Only a chain that can pass a slot with no
+    /// block leaves such a disk otherwise.
     pub fn infer_role(&mut self, cx: &mut Cx) {
         let (members, calendar) = (cx.members, cx.members.calendar());
-        if !self.has_unread_records
-            && !self.has_unread_custody
-            && std::mem::take(&mut self.has_no_role)
-            && let Some(slot) = self.grantor.stopped_in.filter(|&it| calendar.height(it) > 1)
-            && cx.config.last_signed.is_none()
-            && self.records.has_only(&members.key())
+        if self.has_unread_records
+            || self.has_unread_custody
+            || !std::mem::take(&mut self.has_no_role)
         {
+            return;
+        }
+        let Some(slot) = self.grantor.stopped_in.filter(|&it| calendar.height(it) > 1) else {
+            return;
+        };
+        let last_seen = self.records.last_slot().max(cx.config.last_signed);
+        if !members.follows_clock() && last_seen < Some(calendar.before(slot, 1)) {
+            let taken = &mut cx.claimant.past.taken;
+            taken.lost_in = taken.lost_in.max(Some(slot));
+        }
+        if cx.config.last_signed.is_none() && self.records.has_only(&members.key()) {
             let [last, _] = calendar.following(slot, members.leeway() - 1);
             self.set_missed(cx, last.max(self.missed.unwrap_or(0)));
         }

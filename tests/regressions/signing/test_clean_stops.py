@@ -6,7 +6,7 @@ import pytest
 
 from regressions.answers.asking import ending
 from regressions.chains import ONE_PROPOSER, ROUNDS, first_block, name_proposer, stop_cleanly
-from regressions.signing.twins import signs_soon
+from regressions.signing.twins import promote, signs_soon
 from regressions.steps import drains, walk
 from rig import block, require
 
@@ -190,7 +190,8 @@ def test_a_peers_restart_costs_a_new_disk_no_slot_in_a_large_set(network, trigge
 @pytest.mark.bug("C123")
 @pytest.mark.parametrize(("count", "restarts"), [(3, False), (4, False), (2, False), (3, True)])
 def test_validators_that_crash_and_are_restored_together_sign(network, trigger, count, restarts):
-    """Where only two are restored, a third is down."""
+    """Where only two are restored, a third is down. The voter's last host could then be voting
+    beside that one, so the voter is promoted."""
     net = network(4, "--slot-ms", 1000, schedule=[0]).up()
     require(signs_soon(net[0], 20))
     time.sleep(1)
@@ -201,6 +202,8 @@ def test_validators_that_crash_and_are_restored_together_sign(network, trigger, 
         change_host(node)
         copy(node) if trigger else empty(node)
     net.start(nodes=net[:count])
+    if count == 2:
+        require(promote(net[1]), "the promotion fails")
     time.sleep(30 * restarts)
     for node in net[:count] if restarts else ():
         stop_cleanly(node)

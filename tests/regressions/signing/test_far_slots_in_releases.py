@@ -4,7 +4,8 @@ import time
 
 import pytest
 
-from regressions.signing.twins import TOLD, begin, start_spare
+from regressions.signing.twins import TOLD, begin, copy_to_new_host, start_spare, wait_standby
+from regressions.steps import restart
 from rig import block, require, until
 from rig.disks import Fault
 
@@ -136,3 +137,94 @@ def test_a_clean_stop_under_a_slow_clock_frees_no_signed_slot(network, trigger):
     reply = spare.insist(slot, block(), 5)
     print(reply)
     assert not reply
+
+
+@pytest.mark.bug("S401")
+def test_a_host_that_stands_by_frees_no_round_behind_an_early_block(network, trigger):
+    """Validator 0 signs round 5 of height 5, and but for the control the next height's first
+    round. After its crash, its chain begins height 5 again. Its guard file then fails, so it
+    yields the key to its spare."""
+    net = network(4, "--rounds-per-height", 1000)
+    node = begin(net, slot=5000, proposer=net[1])[0]
+    spare = start_spare(node, 5000)
+    net.advance(5005, proposer=node)
+    require(node.call("/v1/slots/6000/proposer", {"key": node.key}))
+    time.sleep(1)
+    with net.links.cut([node]):
+        node.disk.fail(Fault.FROZEN, ".custody")
+        require(node.insist(5005, block(), 5), "validator 0 does not sign")
+        if trigger:
+            require(node.insist(6000, block(), 5), "validator 0 does not sign early")
+        node.kill()
+    node.disk.mend()
+    node.start().advance(5000)
+    wait_standby(spare)
+    time.sleep(4)
+    node.disk.fail(Fault.WRITES | Fault.SYNCS, "guard")
+    require(node.call("/v1/slots/5001/proposer", {"key": node.key}))
+    require(node.offer(5001, block()).error == "disk_failed", "the guard file works")
+    wait_standby(node)
+    time.sleep(2)
+    spare.advance(5005, proposer=node)
+    assert not spare.insist(5005, block(), 8)
+
+
+@pytest.mark.bug("S403")
+def test_a_release_covers_a_slot_that_has_left_the_guards_list(network, trigger):
+    """Validator 0's chain has jumped to slot 100. It restarts, and signs 60 slots, or in the
+    control 20."""
+    net = begin(network(4, *TOLD), slot=4)
+    sign_alone_and_crash(net, 100)
+    net[0].start()
+    last = 65 if trigger else 25
+    for slot in range(5, last + 1):
+        net.advance(slot)
+        require(net[0].insist(slot, block(2000), 5), f"validator 0 does not sign slot {slot}")
+    net[0].kill()
+    move(net[0], last)
+    time.sleep(1)
+    assert not signs(net, 100)
+
+
+@pytest.mark.bug("S404")
+def test_a_replay_after_a_handover_frees_no_signed_slot(network, trigger):
+    """All are in slot 150 until the key has moved. All then restart, and the chain replays from slot 5, or in
+    the control from slot 100."""
+    net = begin(network(4, *TOLD), slot=149)
+    node = start_spare(net[0], 149)
+    net.advance(150)
+    sign_alone_and_crash(net, 150)
+    net[0].start().advance(150)
+    time.sleep(6)
+    require(net[0].stop() == 0, "the node does not stop cleanly")
+    require(not node.insist(150, block(), 3), "the slot is free before the replay")
+    # Each node is told its slot before it has a link.
+    with net.links.cut(net.nodes):
+        restart(net)
+        net.advance(5 if trigger else 100)
+    node.insist(5 if trigger else 100, block(), 8)
+    net.advance(150)
+    assert not node.insist(150, block(), 8)
+
+
+@pytest.mark.bug("S405")
+@pytest.mark.parametrize("then", ["the directory moves", "the second file is lost"])
+def test_a_slot_that_only_the_second_file_has_stays_refused(network, trigger, then):
+    """After its crash, validator 0 starts on an empty data directory. The control keeps the old."""
+    net = begin(network(4, *TOLD), slot=4)
+    node = net[0]
+    net.advance(5)
+    sign_alone_and_crash(net, 5)
+    if trigger:
+        node.disk.wipe()
+    node.start().advance(5)
+    node.wait_ready()
+    time.sleep(2)
+    require(node.stop() == 0, "the node does not stop cleanly")
+    if then == "the directory moves":
+        node = copy_to_new_host(node)
+    else:
+        node.disk.wipe_beside_key()
+    node.start().advance(5)
+    time.sleep(1)
+    assert not node.insist(5, block(), 8)

@@ -35,9 +35,7 @@ def signs_again(net):
     return net[0].insist(5, block(), 8)
 
 
-@pytest.mark.open
 @pytest.mark.bug("S49")
-@pytest.mark.nightly
 def test_a_restored_guard_volume_inherits_no_mark(network, trigger):
     """The snapshot is of a stopped node. In the control the file is copied back instead."""
     net, image, guard = with_guard_volume(network)

@@ -12,6 +12,7 @@ from regressions.signing.twins import (
     begin,
     either_guard,
     is_active,
+    promote,
     signs_soon,
     stands_by,
     start_spare,
@@ -352,7 +353,8 @@ def test_a_key_that_had_a_spare_signs_with_one_of_its_two_voters_down(network, t
 @pytest.mark.bug("C127")
 @pytest.mark.parametrize("count", [4, 3])
 def test_a_new_host_and_a_peer_whose_spare_has_died_both_sign(network, guard, trigger, count):
-    """Three validators are up. In the control the spare is stopped cleanly."""
+    """Three validators are up. In the control the spare is stopped cleanly. Among four, the new
+    host's vote counts only once it is promoted: its last host could be voting beside the fourth."""
     net = begin(network(count, "--slot-ms", 1000, "--schedule", "0,1"), guard, keys=[1])
     spare = start_spare(net[1])
     spare.kill() if trigger else spare.stop()
@@ -363,6 +365,10 @@ def test_a_new_host_and_a_peer_whose_spare_has_died_both_sign(network, guard, tr
     net[0].kill()
     change_host(net[0])
     assert signs_soon(net[0].start(), 80)
+    if count == 4:
+        require(promote(net[0]), "the promotion fails")
+        # It then skips the slots that the last host may have voted on.
+        net.wait_for_slot(net.slot() + 7)
     assert signs_soon(net[1], 8)
 
 

@@ -62,7 +62,7 @@ def test_a_backup_refuses_the_told_slot_that_an_empty_directory_refuses(network,
     ("cause", "guard"),
     [
         pytest.param("a backup", "peers", marks=pytest.mark.bug("S21")),
-        pytest.param("an emptied peer", "peers", marks=pytest.mark.open),
+        pytest.param("an emptied peer", "peers", marks=pytest.mark.bug("S402")),
         ("an emptied peer", "etcd"),
     ],
 )
@@ -70,7 +70,7 @@ def test_a_second_host_and_one_peer_of_two_do_not_sign_beside_the_first(
     network, trigger, cause, guard
 ):
     """The key and one peer are two thirds on each side. If that peer has lost its disk, and the
-    hosts have never met, only a shared guard keeps them apart."""
+    hosts have never met, nothing shows the first host to the second."""
     net = begin(network(3, *BY_CLOCK), guard)
     require(signs_soon(net[0], 10), "validator 0 does not sign")
     other = copy_to_new_host(net[0]) if trigger and cause == "a backup" else net.add_spare(net[0])

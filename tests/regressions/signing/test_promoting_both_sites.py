@@ -10,7 +10,8 @@ from regressions.signing.twins import GRANT_WAIT_S, promote, race
 
 @pytest.mark.second_signature
 @pytest.mark.seconds(100)
-@pytest.mark.parametrize("guard", [pytest.param("peers", marks=pytest.mark.open), "etcd"])
+@pytest.mark.bug("S400")
+@pytest.mark.parametrize("guard", ["peers", "etcd"])
 def test_a_returning_host_that_is_promoted_too_signs_no_slot_of_its_spare(network, guard, trigger):
     """The first site stops while its two spares are down, so it hands nothing over. The spares are
     promoted. In the control the host that returns is not."""

@@ -8,8 +8,10 @@ import pytest
 
 from regressions.signing.twins import (
     BY_CLOCK,
+    GRANT_WAIT_S,
     begin,
     either_guard,
+    promote,
     race,
     race_and_promote,
     stands_by,
@@ -51,13 +53,20 @@ def return_behind_the_partition(net, site, spares, restarted=()):
 @pytest.mark.bug("S18")
 @pytest.mark.seconds(180)
 def test_a_voter_with_a_process_on_each_side_counts_on_one(network, guard, trigger):
-    """Each spare is at the other site. In the control validator 1 has none."""
+    """Each spare is at the other site. In the control validator 1 has none. A spare that waits
+    gives no vote, so under `peers` neither host has most voters until the operator has promoted
+    one host of each key."""
     net = begin(network(4, *BY_CLOCK), guard, keys=(0, 1))
     spares = [start_spare(node) for node in net[: 2 if trigger else 1]]
     time.sleep(10)
     net.links.partition([spares[0], net[1], net[3]], [net[0], net[2], *spares[1:]])
     time.sleep(8)
-    race_and_promote(net[0], spares[0], 120)
+    signers = race([net[0], spares[0]], 120)
+    print("promoted:", promote(net[0]), promote(spares[0]))
+    signers |= race([net[0], spares[0]], GRANT_WAIT_S)
+    if not signers:
+        print("validator 1 is promoted:", promote(net[1]))
+        require(race([net[0], spares[0]], 15), "neither process signs")
 
 
 @pytest.mark.bug("S18")

@@ -144,7 +144,7 @@ impl Builder {
         let guards = self.guards.open((&config, &network), files, disk.store(), mailer.clone());
         let guards = Arc::new(guards?);
         config.guard_mode = guards.mode();
-        config.second_guard = guards.files.second_name();
+        config.second_guard = guards.files.second_name(disk.store(), config.has_run);
         if config.upstreams.is_empty() {
             check_place(&config, epochs);
         }

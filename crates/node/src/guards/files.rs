@@ -91,8 +91,9 @@ impl GuardFiles {
     pub fn brief(&self, config: &mut Config, store: &Store) {
         let first = store.guard();
         (config.last_signed, config.last_recorded) = (first.last_slot(), first.last_recorded());
+        let own = first.history();
         config.last_signed_apart =
-            self.apart.iter().filter_map(|it| it.reserved().next_back()).max();
+            self.apart.iter().chain([&own]).filter_map(|it| it.last_used()).max();
         // A backup of the first file shows a stream as broken off, if it was taken before the stream's end.
         let recorded = self.recorded(store);
         config.unrecorded = first.unrecorded();
@@ -179,9 +180,17 @@ impl GuardFiles {
             || self.earlier().any(|it| it.is_used(slot))
     }
 
-    /// The name by which voters know the second file.
-    pub fn second_name(&self) -> Option<Place> {
-        self.second.as_ref()?.name()
+    /// The name by which voters are to know the second file. A data directory that `has_run` inherits its marks by itself, so
+    /// its process takes a new name. A snapshot of the file's volume from before this start then inherits none of them.
+    ///
+    /// A directory that inherits marks by that name passes them on to its copies, which lack the second file. So it first takes
+    /// in that file's slots. This must follow [`brief`](Self::brief), which needs the directory's own age.
+    pub fn second_name(&self, store: &Store, has_run: bool) -> Option<Place> {
+        let second = self.second.as_ref()?;
+        if second.share_with(store.guard()).is_err() || has_run {
+            second.forget_name();
+        }
+        second.name()
     }
 
     pub fn second_path(&self) -> Option<&Path> {

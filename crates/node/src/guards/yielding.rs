@@ -22,6 +22,8 @@ const REST: Duration = Duration::from_secs(60);
 pub struct Yielding {
     unfit_since: Option<Instant>,
     yielded_at: Option<Instant>,
+    /// When to say next that this node's votes do not count.
+    warns_at: Option<Instant>,
     /// The last slot for which a block or a stream may have left this host. A chain may be waiting for the turn that a guard
     /// file has refused, so the spare must not be kept from that.
     last_sent: Option<Slot>,
@@ -46,6 +48,13 @@ impl Yielding {
         is_due
     }
 
+    /// Says whether to warn now of a node that `withholds_votes`. Most do so only for a moment after a start.
+    fn is_warning_due(&mut self, now: Instant, withholds_votes: bool) -> bool {
+        let due = self.warns_at.unwrap_or(now + PATIENCE);
+        self.warns_at = withholds_votes.then_some(if now < due { due } else { now + REST });
+        withholds_votes && now >= due
+    }
+
     /// True while a shared guard's lease is left to the twin.
     pub fn abstains(&self, now: Instant) -> bool {
         self.yielded_at.is_some_and(|at| now - at < ABSTENTION)
@@ -60,6 +69,13 @@ impl Driver {
         yielding.drains_since_standby =
             is_draining && (is_standby || yielding.drains_since_standby);
         drop(yielding);
+        let withholds_votes = self.swarm().withholds_votes();
+        if super::locked(&self.guards.yielding).is_warning_due(self.now.real, withholds_votes) {
+            tracing::warn!(
+                "this node's votes count for no other validator, since another host of its key may be voting too; \
+                 if that host is off, run swell promote here"
+            );
+        }
         let is_unfit = self.swarm().hears_spare() && self.cannot_sign();
         if super::locked(&self.guards.yielding).is_due(self.now.real, is_unfit) {
             tracing::warn!(

@@ -35,6 +35,11 @@ impl Swarm {
         self.signer.hears_spare(self.now)
     }
 
+    /// True while this node's votes count for no other key, since another host of its own key may be voting too.
+    pub fn withholds_votes(&self) -> bool {
+        self.signer.withholds_votes()
+    }
+
     /// True if this process should take or renew its shared guard's lease: it hears its peers, or has none.
     pub fn wants_lease(&self) -> bool {
         self.signer.wants_lease(self.now, self.live.members())

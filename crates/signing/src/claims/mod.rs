@@ -7,7 +7,8 @@
 //!
 //! **The invariant.** Two processes never both win a slot. Each key has one list of [voters](Voters::of_claims) in each set,
 //! and two majorities of it share a voter. That voter has taken one of the two claims first, and names it to the other.
-//! This reads no clock, and holds for a shared guard that has lost its records too.
+//! This reads no clock, and holds for a shared guard that has lost its records too. A voter that may have lost marks says
+//! so, and its vote then counts for no slot of that [gap]. Neither does the vote of one that has a later set for the slot.
 //!
 //! A rival is no obstacle if the claimant refuses all that it has signed. That is so if it has run on this disk, whose guard
 //! has its signatures, or has stopped and said in its release what it signed. The voter gives such marks to the claimant.
@@ -18,20 +19,25 @@
 //! A linked voter whose release lacks [`Feature::CLAIMS`] counts as a vote, and its grant is then the only check.
 
 mod dials;
+pub(crate) mod gap;
+mod presumed;
+mod refill;
 pub(crate) mod voter;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use swell_types::quorum::SMALL_SET;
 use swell_types::seam::Links;
-use swell_types::wire::claims::Mark;
+use swell_types::wire::claims::{MAX_MARKS, Mark};
 use swell_types::wire::grants::{MAX_RELEASED, Past, ProcessId, Taken};
 use swell_types::wire::signing::Signing;
 use swell_types::wire::{Feature, List};
-use swell_types::{GuardMode, Membership, PeerId, Slot, Time};
+use swell_types::{Epoch, GuardMode, Membership, PeerId, Slot, Time};
 
 use self::dials::Dials;
+use self::gap::OPEN;
 use crate::Cx;
 use crate::grants::lineage::Disk;
 use crate::grants::taken;
@@ -39,7 +45,7 @@ use crate::grants::voters::{FEW_VOTERS, Voters};
 use crate::slots::{could_sign, signable};
 
 /// A process keeps the votes of so many claims. A further one replaces the oldest.
-const MAX_CLAIMS: usize = 8;
+const MAX_CLAIMS: usize = MAX_MARKS;
 /// By the clock, slots are claimed this long before they can be signed. An early block then does not wait for votes, and a
 /// short cut costs no turn.
 const NOTICE: Duration = Duration::from_secs(2);
@@ -49,6 +55,12 @@ const GUESS_GAP: Duration = Duration::from_millis(15);
 const FEW_DIALS: usize = 3;
 /// Voters that are up have voted within this long, even if their disks hang.
 const VOTING_TIME: Duration = Duration::from_millis(1500);
+/// In these seconds of each cycle, a process that gets no votes leaves its shared guard's lease. A voter that has just started
+/// ends its gap before them, and the lease ends and is taken within them.
+const TWINS_TRY_S: Range<u64> = 8..16;
+const STARVED_CYCLE: Duration = Duration::from_secs(40);
+/// Voters copy each other's marks only if a key has at most so many. Among more, a few gaps leave a majority.
+const MAX_COPYING_VOTERS: usize = 32;
 
 /// True if `slot` is in the mark's run.
 fn covers(mark: &Mark, slot: Slot, members: &Membership) -> bool {
@@ -79,10 +91,14 @@ pub(crate) struct Claims {
     introduced: BTreeMap<PeerId, usize>,
     /// The live links to validators whose release cannot vote.
     exempt: BTreeSet<PeerId>,
+    /// The validator sets that a peer has named, and that this node then lacked. They outlast the link, as its votes do.
+    lacked_sets: BTreeMap<PeerId, Vec<(Slot, u64)>>,
     /// What the last processes that have given up the key may have signed, by their own word.
     released: Vec<(ProcessId, Taken)>,
     claimed_at: Option<Time>,
     has_had_quorum: bool,
+    /// Since when this process's turns have lacked a quorum beside voters whose gaps are open.
+    starved_since: Option<Time>,
     dials: Dials,
 }
 
@@ -92,6 +108,8 @@ struct Claim {
     made_at: Time,
     /// The rivals that each voter has named.
     votes: BTreeMap<PeerId, Vec<Mark>>,
+    /// The voters that are asked again, since their gaps may have ended.
+    repeats: BTreeSet<PeerId>,
 }
 
 impl Claims {
@@ -153,8 +171,10 @@ impl Claims {
         let is_free =
             |rivals: &Vec<Mark>| rivals.iter().all(|it| !covers(it, slot, members) || is_known(it));
         let claims = self.claims.iter().filter(|it| covers(&it.mark, slot, members));
-        let vote = claims.filter_map(|it| it.votes.get(&peer)).map(is_free).max();
-        vote.or(self.exempt.contains(&peer).then_some(true))
+        let votes = claims.filter_map(|it| it.votes.get(&peer));
+        let vote = votes.filter(|it| !is_in_gap(it, slot, members)).map(is_free).max();
+        let vote = vote.or(self.exempt.contains(&peer).then_some(true));
+        vote.filter(|_| !self.has_other_set(peer, slot, members))
     }
 
     fn is_quorum(&self, slot: Slot, members: &Membership, test: impl Fn(PeerId) -> bool) -> bool {
@@ -201,7 +221,8 @@ impl Claims {
             self.claims.remove(0);
         }
         self.claimed_at = Some(cx.now);
-        self.claims.push(Claim { mark, made_at: cx.now, votes: BTreeMap::new() });
+        let (votes, repeats) = Default::default();
+        self.claims.push(Claim { mark, made_at: cx.now, votes, repeats });
         self.review(cx);
     }
 
@@ -217,6 +238,7 @@ impl Claims {
             }
         }
         let (first, last) = (earliest(members), *members.live_slots().end());
+        self.lacked_sets.retain(|&peer, _| members.admits(peer));
         self.claims.retain(|it| {
             it.mark.first <= last
                 && (first <= it.mark.early_in || could_sign(it.mark.early_in, first, members))
@@ -241,8 +263,8 @@ impl Claims {
             later.any(|it| it.first <= old.first.max(first) && it.early_in >= old.early_in)
         };
         let mut claims = self.claims.iter().enumerate().rev();
-        let due =
-            claims.find(|(at, it)| !it.votes.contains_key(&peer) && !is_replaced(*at, &it.mark));
+        let lacks = |it: &Claim| !it.votes.contains_key(&peer) || it.repeats.contains(&peer);
+        let due = claims.find(|(at, it)| lacks(it) && !is_replaced(*at, &it.mark));
         let Some(mark) = due.map(|(_, it)| it.mark) else { return };
         let inherited = cx.claimant.inherited();
         let is_news = self.introduced.insert(peer, inherited.len()) != Some(inherited.len());
@@ -252,22 +274,101 @@ impl Claims {
         cx.send(peer, Signing::ClaimSlots { mark, heir_of, trusts_guard });
     }
 
-    /// Takes a vote, if it was asked for.
-    pub fn on_vote(&mut self, cx: &mut Cx, peer: PeerId, mark: &Mark, rivals: &[Mark]) {
+    /// Takes a vote, if it was asked for. One with no list of `rivals` cannot be counted yet.
+    pub fn on_vote(&mut self, cx: &mut Cx, peer: PeerId, mark: &Mark, rivals: Option<&[Mark]>) {
         if self.asked.get(&peer) != Some(mark) {
             return;
         }
         self.asked.remove(&peer);
         if let Some(claim) = self.claims.iter_mut().find(|it| it.mark == *mark) {
-            claim.votes.insert(peer, rivals.to_vec());
+            claim.repeats.remove(&peer);
+            claim.votes.insert(peer, rivals.unwrap_or(&[Mark::forgotten(OPEN)]).to_vec());
             let slot = mark.early_in;
             self.has_had_quorum = self.has_had_quorum || self.is_answered(slot, cx.members);
         }
         self.ask(cx, peer);
     }
 
-    /// A link has begun or ended. The votes that have come on it stay true.
+    /// True for a while in each [`STARVED_CYCLE`], if the peers in reach are a quorum only with hosts that cannot vote, such as
+    /// spares. A twin may have the hosts that can.
+    pub fn should_let_twin_try(&self, now: Time) -> bool {
+        let in_cycle = |since: Time| (now - since).as_secs() % STARVED_CYCLE.as_secs();
+        self.starved_since.is_some_and(|it| TWINS_TRY_S.contains(&in_cycle(it)))
+    }
+
+    /// The linked validators whose release keeps no marks.
+    pub fn exempt(&self) -> &BTreeSet<PeerId> {
+        &self.exempt
+    }
+
+    /// A peer has named its validator sets, by their first slots and fingerprints.
+    pub fn on_sets(&mut self, peer: PeerId, sets: &[(Slot, u64)], members: &Membership) {
+        let is_held = |set: &(Slot, u64)| {
+            members.epochs().iter().any(|it| (it.first_slot(), it.fingerprint()) == *set)
+        };
+        match Vec::from_iter(sets.iter().copied().filter(|it| !is_held(it))) {
+            lacked if lacked.is_empty() => self.lacked_sets.remove(&peer),
+            lacked => self.lacked_sets.insert(peer, lacked),
+        };
+    }
+
+    /// True if a peer has a set for `slot` that this process lacks. A twin that has it asks other voters.
+    fn has_other_set(&self, peer: PeerId, slot: Slot, members: &Membership) -> bool {
+        self.lacked_sets.get(&peer).into_iter().flatten().any(|&(first_slot, print)| {
+            members.epoch_of(slot).is_some_and(|own| {
+                (own.first_slot()..=slot).contains(&first_slot) && print != own.fingerprint()
+            })
+        })
+    }
+
+    /// This process's own marks.
+    pub fn marks(&self) -> Vec<Mark> {
+        self.claims.iter().map(|it| it.mark).collect()
+    }
+
+    /// Drops these voters' votes from the claims that still lack a quorum. A voter that is out of reach may lose its disk, and
+    /// copy the marks of peers that have yet to get the claim.
+    fn drop_lone_votes(&mut self, is_gone: impl Fn(PeerId) -> bool, members: &Membership) {
+        for at in 0..self.claims.len() {
+            let Claim { mark, votes, .. } = &self.claims[at];
+            if votes.keys().any(|&it| is_gone(it))
+                && members.epoch_of(mark.early_in).is_some_and(|it| are_marks_copied(it, members))
+                && !signable(members)
+                    .any(|it| covers(mark, it, members) && self.is_answered(it, members))
+            {
+                self.claims[at].votes.retain(|&peer, _| !is_gone(peer));
+            }
+        }
+    }
+
+    /// Asks the voters again whose gaps may be all that keeps a turn from this process.
+    fn repeat_claims(&mut self, cx: &mut Cx) {
+        let (members, past) = (cx.members, &cx.claimant.past);
+        let since = self.starved_since.take().unwrap_or(cx.now);
+        let has_gap = |it: &Mark| it.process == Mark::FORGOTTEN;
+        if !self.claims.iter().flat_map(|it| it.votes.values()).flatten().any(has_gap) {
+            return;
+        }
+        let is_turn = |&slot: &Slot| members.is_my_slot(slot) || members.is_untold(slot);
+        let turns = signable(members).filter(is_turn);
+        for slot in Vec::from_iter(turns.filter(|&it| !self.has_won(it, past, members))) {
+            for claim in self.claims.iter_mut().filter(|it| covers(&it.mark, slot, members)) {
+                let in_gap = claim.votes.iter().filter(|it| is_in_gap(it.1, slot, members));
+                for (&peer, rivals) in in_gap {
+                    claim.repeats.insert(peer);
+                    if rivals.contains(&Mark::forgotten(OPEN)) {
+                        self.starved_since = Some(since);
+                    }
+                }
+            }
+        }
+        let linked = cx.linked;
+        linked.iter().for_each(|&peer| self.ask(cx, peer));
+    }
+
+    /// A link has begun or ended. A quorum's votes stay true.
     pub fn on_link(&mut self, cx: &mut Cx, peer: PeerId) {
+        self.drop_lone_votes(|it| it == peer, cx.members);
         self.asked.remove(&peer);
         self.introduced.remove(&peer);
         self.exempt.remove(&peer);
@@ -282,6 +383,12 @@ impl Claims {
         let live = links.all.iter().filter(|it| it.is_live && cx.linked.contains(&it.peer));
         let exempt = live.map(|it| it.peer).filter(|&it| links.lacks_feature(it, Feature::CLAIMS));
         self.exempt = exempt.collect();
+        let is_silent = |peer| links.all.iter().any(|it| it.peer == peer && !it.is_live);
+        self.drop_lone_votes(is_silent, members);
+        match may_claim {
+            true => self.repeat_claims(cx),
+            false => self.starved_since = None,
+        }
         if !may_claim || !self.voters.values().any(Voters::are_of_large_set) {
             return;
         }
@@ -309,6 +416,27 @@ impl Claims {
     }
 }
 
+/// True if the voters of this set [copy](refill) each other's marks.
+fn are_marks_copied(epoch: &Epoch, members: &Membership) -> bool {
+    members.count_others(epoch) <= MAX_COPYING_VOTERS
+}
+
+/// True if a voter that has named these rivals may have lost a mark of `slot`.
+fn is_in_gap(rivals: &[Mark], slot: Slot, members: &Membership) -> bool {
+    rivals.iter().any(|it| it.process == Mark::FORGOTTEN && covers(it, slot, members))
+}
+
+/// True if a gap that `ends` so has no slot that can still be signed.
+fn is_past(ends: Option<Slot>, members: &Membership) -> bool {
+    ends.is_none_or(|it| !could_sign(it, earliest(members), members))
+}
+
+/// The last slot for which a process can have made a claim by now, if the chain has reached `start` and that process is a
+/// leeway ahead. It counts rounds, so that a chain with rounds can pass a gap without a new height.
+pub(crate) fn last_claimed_in(now: Time, start: Slot, members: &Membership) -> Slot {
+    start.max(noticed(now, members)).saturating_add(members.leeway())
+}
+
 /// The first slot that can still be signed.
 fn earliest(members: &Membership) -> Slot {
     members.calendar().before(members.slot(), members.leeway() - 1)
@@ -317,12 +445,19 @@ fn earliest(members: &Membership) -> Slot {
 /// The slot for which a claim is made: the current one, or by the clock the one that is [`NOTICE`] ahead. With a shared guard
 /// nothing else keeps a successor waiting, so there a claim goes no further than it must.
 fn horizon(cx: &Cx) -> Slot {
-    let members = cx.members;
-    if !members.follows_clock() || cx.config.guard_mode != GuardMode::Peers {
+    match cx.config.guard_mode {
+        GuardMode::Peers => noticed(cx.now, cx.members),
+        _ => cx.members.slot(),
+    }
+}
+
+/// The current slot, or by the clock the one that is [`NOTICE`] ahead.
+fn noticed(now: Time, members: &Membership) -> Slot {
+    if !members.follows_clock() {
         return members.slot();
     }
     let duration = members.slot_duration();
-    let elapsed = members.time_into_slot(cx.now).unwrap_or_default().min(duration);
+    let elapsed = members.time_into_slot(now).unwrap_or_default().min(duration);
     let heights = (elapsed + NOTICE).div_duration_f64(duration) as u64;
     members.calendar().following(members.slot(), heights.min(members.leeway() - 1))[1]
 }

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use swell_types::wire::List;
 use swell_types::wire::grants::{
-    Claim, GrantFile, Holder, Intent, MAX_RELEASED, Past, Path, ProcessId, Role, Taken, Ticket,
-    TwinMark,
+    Claim, GrantFile, Holder, Intent, MAX_RELEASED, MAX_UNUSED, Past, Path, ProcessId, Role, Taken,
+    Ticket, TwinMark,
 };
 use swell_types::wire::repair::Slots;
 use swell_types::{Config, GuardMode, Membership, PeerId, Slot};
@@ -29,7 +29,8 @@ pub(crate) struct Claimant {
     pub shared: SharedGuard,
     /// The slots that earlier holders may have signed, and which processes that accounts for.
     pub past: Past,
-    /// Slots for which this key has told peers that it has no block. Signing one would contradict that.
+    /// Slots that this key never signs. It has told peers that it has no block for them, or they have been
+    /// [cut from its past](Self::correct_past).
     unused: Vec<Slots>,
     /// The first told slot for which this process has had the key.
     first_held_in: Option<Slot>,
@@ -194,22 +195,46 @@ impl Claimant {
         };
     }
 
-    /// True if this key has told peers that it has no block for `slot`.
-    pub fn has_called_unused(&self, slot: Slot) -> bool {
+    /// Cuts the past back to the present, since its slots seem false. The chain may only be replaying, and this process has
+    /// taken over the marks of what its predecessors said they signed. So it goes on refusing the last retention of that.
+    /// Peers show the blocks before it.
+    pub fn correct_past(&mut self, corrected: Taken, members: &Membership) {
+        let stated = |it: Taken| it.until.max(it.heights);
+        if let Some(last) = stated(self.past.taken).filter(|&it| Some(it) > stated(corrected)) {
+            let mut cut =
+                Slots { start: members.calendar().oldest(last), end: last.saturating_add(1) };
+            if let Some(other) = self.unused.get(MAX_UNUSED - 1) {
+                cut = Slots { start: cut.start.min(other.start), end: cut.end.max(other.end) };
+            }
+            self.unused.truncate(MAX_UNUSED - 1);
+            self.unused.push(cut);
+        }
+        (self.past.taken, self.past.held_in) = (corrected, None);
+    }
+
+    /// True if this key has given `slot` up for good.
+    pub fn has_given_up(&self, slot: Slot) -> bool {
         self.unused.iter().any(|it| it.contains(slot))
+    }
+
+    /// True if [`taken::signed`] has all that this disk has signed. Only then may a twin or a successor take over its marks.
+    ///
+    /// A signed slot that seems false is left out, with all that it hides, though this process's own slot may be the wrong
+    /// one. A block for a later height hides which rounds of the current one were signed.
+    pub fn can_state_signatures(&self, members: &Membership) -> bool {
+        let given_up = self.unused.iter().map(|it| it.end.saturating_sub(1)).max();
+        !self
+            .last_used
+            .max(given_up)
+            .is_some_and(|it| is_false(it, taken::present(members), members))
+            && self.last_round.min(self.last_used) <= taken::signed(self.last_used, members).until
     }
 
     /// The past of the next process, if this one stops now.
     pub fn legacy(&self, members: &Membership) -> Past {
         let own = [self.holder.process].into_iter().chain(self.lineage.stopped());
-        // A signed slot that seems false is left out, with all that it hides, though this process's own slot may be the wrong
-        // one. Such a past accounts for no process, so their marks and the voters' guesses stand.
-        let is_whole =
-            !self.last_used.is_some_and(|it| is_false(it, taken::present(members), members));
-        // Nor does a block for a later height show which rounds of this one were signed.
         let signed = taken::signed(self.last_used, members);
-        let is_whole = is_whole && self.last_round.min(self.last_used) <= signed.until;
-        let count = if is_whole { MAX_RELEASED } else { 0 };
+        let count = if self.can_state_signatures(members) { MAX_RELEASED } else { 0 };
         let released = own.chain(self.past.released.0.iter().copied()).take(count);
         let mut taken = taken::union(self.past.taken, signed);
         let unused = self.unused.iter().map(|it| it.end.saturating_sub(1));
@@ -237,6 +262,11 @@ impl Claimant {
     /// True if the guard or the past has what a process signed.
     pub fn knows(&self, process: &ProcessId) -> bool {
         self.past.released.0.contains(process) || self.lineage.stopped().any(|it| it == *process)
+    }
+
+    /// True if a process has run on this disk, or on its original before it stopped and was copied.
+    pub fn is_own(&self, process: ProcessId) -> bool {
+        process == self.holder.process || self.lineage.claimed().0.iter().any(|it| it.0 == process)
     }
 
     /// The processes whose signatures this one refuses, whatever peers or a shared guard say.

@@ -7,12 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use swell_types::wire::List;
-use swell_types::wire::claims::Apart;
+use swell_types::wire::claims::{Apart, GapRecord, Mark};
 use swell_types::wire::grants::{
     Claim, Grant, GrantFile, Intent, MAX_GRANTS, Release, Rival, Seen, Taken, Terms,
 };
 use swell_types::wire::signing::Signing;
-use swell_types::{Membership, PeerId, PublicKey, Slot, Time};
+use swell_types::{Config, Membership, PeerId, PublicKey, Slot, Time};
 
 use super::claimant::Version;
 use super::tenure::Case;
@@ -77,6 +77,8 @@ pub(crate) struct Grantor {
 #[derive(Clone, Debug, Default)]
 struct Disk {
     is_unread: bool,
+    /// A later read is of a directory that has replaced the first, and this process's memory is newer than that.
+    has_been_read: bool,
     is_failing: bool,
     /// The keys whose grants have changed since the disk was last given the file.
     unsaved: BTreeSet<PublicKey>,
@@ -85,6 +87,8 @@ struct Disk {
     write: Option<Write>,
     /// What the last file said of this disk's own key.
     claimant: Option<Version>,
+    /// What it said of the voter's gap.
+    gap: Option<GapRecord>,
 }
 
 /// A write that is not yet synced.
@@ -130,11 +134,14 @@ impl Grantor {
         Self { started_at: now, ..Self::default() }
     }
 
-    pub fn on_news(&mut self, news: &GrantNews, members: &Membership) {
+    pub fn on_news(&mut self, news: &GrantNews, config: &Config, members: &Membership) {
         match news {
             GrantNews::Unread => self.disk.is_unread = true,
             GrantNews::Read(file) => {
                 self.disk.is_unread = false;
+                if !std::mem::replace(&mut self.disk.has_been_read, true) {
+                    self.voter.on_start(file.as_deref(), config);
+                }
                 if let Some(file) = file {
                     self.on_read(file);
                     self.voter.on_read(&file.marks.0, members);
@@ -208,6 +215,16 @@ impl Grantor {
             waiting: Vec::new(),
         };
         let is_first = !self.askers.contains_key(&peer);
+        // The key has moved while this node was down, and its new disk knows what the last holder has signed.
+        let is_outdated = |it: &Grant| {
+            let left_in = it.heard_in.max(self.stopped_in.unwrap_or(self.reached));
+            !claim.ancestors.0.iter().any(|ancestor| ancestor.0 == it.holder.process)
+                && it.holder != claim.holder
+                && taken::is_known(&claim.past, it.holder.process, left_in, cx.members)
+        };
+        if is_first && self.grants.get(&key).is_some_and(is_outdated) {
+            self.voter.presumed.retain(|it| *it != key);
+        }
         if is_first && !claim.is_copy && self.voter.pass_to_heir(&key, claim) {
             self.disk.unsaved_marks.insert(key);
         }
@@ -350,6 +367,14 @@ impl Grantor {
         if *is_granted { Terms::Granted { offer: grant.offer } } else { Terms::Unsaved }
     }
 
+    /// Sends a copy of a key's marks. Those of this node's own key are its `claims`.
+    pub fn on_ask_marks(&self, cx: &mut Cx, peer: PeerId, key: PublicKey, claims: Vec<Mark>) {
+        if !self.disk.is_unread {
+            let own = (key == cx.members.key()).then_some(claims);
+            cx.send(peer, self.voter.copy(key, own));
+        }
+    }
+
     /// Takes the claims to slots that wait, and answers those that the disk has.
     fn vote(&mut self, cx: &mut Cx) {
         if self.disk.is_unread {
@@ -368,7 +393,10 @@ impl Grantor {
             return;
         }
         let version = cx.claimant.version();
-        let is_saved = self.disk.unsaved.is_empty() && self.disk.unsaved_marks.is_empty();
+        let gap = self.voter.gap.record();
+        let is_saved = std::mem::replace(&mut self.disk.gap, gap) == gap
+            && self.disk.unsaved.is_empty()
+            && self.disk.unsaved_marks.is_empty();
         if self.disk.claimant.replace(version) == Some(version) && is_saved {
             return;
         }

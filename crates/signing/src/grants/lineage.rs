@@ -55,6 +55,11 @@ impl Lineage {
         self.ancestors.iter().filter(|it| it.directory.is_none()).map(|it| it.process)
     }
 
+    /// True if the disk had the key, and its last process did not stop. A snapshot of a running node looks the same.
+    pub fn follows_crash(&self) -> bool {
+        self.disk == Disk::Proven && self.ancestors.first().is_some_and(|it| it.directory.is_some())
+    }
+
     /// The original's stopped processes, if the disk is a copy.
     pub fn copied(&self) -> &[ProcessId] {
         if let Disk::Copy(stopped) = &self.disk { stopped } else { &[] }

@@ -101,6 +101,18 @@ impl Grants {
                 || self.is_quorum(slot, members, |_, it| now < it.lease_end))
     }
 
+    /// True if the only grant is from a peer that knows of no earlier holder, while another could have granted the key too.
+    pub fn leave_room_for_twin(&self, members: &Membership) -> bool {
+        let voters = self.voters.get(&members.current_epoch().first_slot());
+        let mut blank = self.held.iter().filter(|it| it.1.offer == Offer::default());
+        self.held.len() == 1 && blank.any(|(&peer, _)| voters.is_some_and(|it| it.is_too_few(peer)))
+    }
+
+    /// True if this peer's grant has a lease.
+    pub fn is_granted_by(&self, peer: PeerId, now: Time) -> bool {
+        self.held.get(&peer).is_some_and(|it| now < it.lease_end)
+    }
+
     /// True if any voter has yet to hear that this process has won.
     pub fn is_contested(&self) -> bool {
         self.held.values().any(|it| it.is_contested)
@@ -339,8 +351,8 @@ impl Grants {
         }
     }
 
-    /// A peer has answered on its own link.
-    pub fn on_answer(&mut self, cx: &mut Cx, peer: PeerId, said: &Testimony) {
+    /// A peer has answered on its own link. Gives the terms of that answer.
+    pub fn on_answer(&mut self, cx: &mut Cx, peer: PeerId, said: &Testimony) -> Terms {
         let (now, members) = (cx.now, cx.members);
         self.forget_lapsed(now, members);
         let terms = self.terms.remove(&peer).unwrap_or_default();
@@ -375,6 +387,7 @@ impl Grants {
             Terms::Held { .. } | Terms::Guarded => _ = self.held.remove(&peer),
             _ => {}
         }
+        terms
     }
 
     /// Without a quorum's leases another process may have had the key, which the old grants do not show.
@@ -557,7 +570,7 @@ impl Grants {
             if has_quorum && claim.intent == Intent::Unguarded && self.refusals.says_guarded(peer) {
                 claim.intent = Intent::Promoted;
             }
-            let is_renewal = self.held.get(&peer).is_some_and(|it| now < it.lease_end);
+            let is_renewal = self.is_granted_by(peer, now);
             cx.send(peer, Signing::Claim { claim: Claim { has_won, is_renewal, ..claim } });
             self.tried_at.insert(peer, now);
             cx.ask(peer, self.nonce);

@@ -25,6 +25,8 @@ const RICH_VOTERS: usize = 32;
 /// With up to so many voters, all are asked. It then takes more than one lost disk to hide a holder.
 pub(crate) const FEW_VOTERS: usize = 16;
 /// Blocks must flow with 30% of the validators offline, even if those hold most of the stake.
+const PERCENT_OFFLINE: u128 = 30;
+/// A quorum by number leaves a margin beyond those.
 const PERCENT_BY_NUMBER: usize = 65;
 
 /// Two thirds of the stake need not include most of a key's voters. So a new host cannot take the key while those that
@@ -151,6 +153,18 @@ impl Voters {
         others().any(&is_among)
             && (quorum::Weight::of(&self.epoch, counted()).is_quorum()
                 || 100 * counted().count() >= PERCENT_BY_NUMBER * (others().count() + 1))
+    }
+
+    /// True if this peer is no majority, and the others are more than blocks must flow without: over 30% of the validators,
+    /// both by number and by stake.
+    pub fn is_too_few(&self, peer: PeerId) -> bool {
+        let all = || quorum::validators(&self.epoch);
+        let absent = || all().filter(|&it| Some(it) != self.owner && it != peer);
+        let stake = |peer| u128::from(self.epoch.stake(peer));
+        let is_many = |part: u128, whole: u128| 100 * part > PERCENT_OFFLINE * whole;
+        !self.is_majority(|it| it == peer)
+            && is_many(absent().count() as u128, all().count() as u128)
+            && is_many(absent().map(stake).sum(), all().map(stake).sum())
     }
 
     fn is_hidden(&self, peer: PeerId) -> bool {

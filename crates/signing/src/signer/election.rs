@@ -8,7 +8,6 @@ use swell_types::{GuardMode, Membership, PeerId, Time};
 
 use super::{Signer, State, cx};
 use crate::grants::taken;
-use crate::slots::is_false;
 use crate::twins::{self, Heard, STANDBY};
 use crate::witness::OPEN_GAP;
 use crate::{Cx, Output};
@@ -108,15 +107,14 @@ impl Signer {
                 Some(_) => taken::signed(self.claimant.last_used, members),
                 None => self.legacy(members).0.taken,
             };
-            // That leaves out a false slot, whose mark the twin must go on heeding.
-            let is_false = |slot| is_false(slot, taken::present(members), members);
-            let is_whole = !self.claimant.last_used.is_some_and(is_false);
+            let is_whole = self.claimant.can_state_signatures(members);
             self.twins.released = is_whole.then_some((self.claimant.holder.process, taken));
             self.claimant.succeed(self.rng.random());
         }
         self.grants.forfeit();
         self.twins.winner = Some(winner);
         self.claims.on_release(None);
+        self.witness.grantor.voter.gap.open();
         self.witness.on_replaceable(now);
         let State::Standby { until } = &mut self.state else {
             self.state = State::Standby { until: end };

@@ -108,10 +108,9 @@ impl Signer {
             && members.has_set(slot)
     }
 
-    /// True if this key has called `slot` unused, or its voters have given that to another process.
+    /// True if this key has given `slot` up, or its voters have given that to another process.
     fn is_barred(&self, members: &Membership, slot: Slot) -> bool {
-        self.claimant.has_called_unused(slot)
-            || self.claims.has_lost(slot, &self.claimant.past, members)
+        self.claimant.has_given_up(slot) || self.claims.has_lost(slot, &self.claimant.past, members)
     }
 
     /// True if the grants and the evidence leave `slot` to this process.
@@ -122,7 +121,18 @@ impl Signer {
         members: &Membership,
         slot: Slot,
     ) -> bool {
-        self.grants.are_held(now, slot, members) && !self.withholds(inquiry, members, slot)
+        self.grants.are_held(now, slot, members)
+            && !self.withholds(inquiry, members, slot)
+            && !self.may_be_second_host(members)
+    }
+
+    /// True if this disk has never had its key, and its first quorum need share no peer with that of another host. One peer
+    /// of two is such a quorum, and may have lost its disk. Only a chain that tells its first slot goes ahead with it,
+    /// since that may wait for this block for good.
+    pub(super) fn may_be_second_host(&self, members: &Membership) -> bool {
+        self.claimant.role == Role::New
+            && (members.follows_clock() || self.start.is_launch() != Some(true))
+            && self.grants.leave_room_for_twin(members)
     }
 
     /// True once a process with a shared guard has the evidence that it waits for. That only backs the guard up, as after
@@ -214,7 +224,13 @@ impl Signer {
                 Arbiter::Guard(_) => (!self.has_asked(now)).then_some(Hindrance::Asking),
                 Arbiter::Chain => None,
             });
-            let cause = cause.or_else(|| self.hindrance_by_claims(now, members))?;
+            // An operator takes the next node down once this one is ready, and its marks are then needed.
+            let voter = &self.witness.grantor.voter;
+            let is_guarded = self.config.guard_mode.id().is_some();
+            let is_refilling = voter.is_refilling(now)
+                || (is_guarded && voter.gap.is_open() && !self.has_evidence(now));
+            let cause = cause.or_else(|| self.hindrance_by_claims(now, members));
+            let cause = cause.or(is_refilling.then_some(Hindrance::Asking))?;
             let is_clear = cause == Hindrance::GuardUnreachable || self.hears_quorum(now, members);
             Some(if is_clear { cause } else { Hindrance::NoQuorum })
         })
@@ -232,6 +248,8 @@ impl Signer {
                 Hindrance::Asking if self.grants.is_contested() => Hindrance::KeyIsContested,
                 cause => cause,
             })
+        } else if self.may_be_second_host(members) && !is_guessed(members) {
+            Some(Hindrance::KeyIsContested)
         } else if !(is_outside || inquiry.has_verdict(slot, members) || is_guessed(members)) {
             Some(Hindrance::Asking)
         } else {
@@ -259,6 +277,11 @@ impl Signer {
     /// True if this process should take or renew its shared guard's lease. One that stands by hears peers too.
     pub fn wants_lease(&self, now: Time, members: &Membership) -> bool {
         match self.state {
+            State::Inquiring(_)
+                if self.claimant.twin == TwinMark::Met && self.claims.should_let_twin_try(now) =>
+            {
+                false
+            }
             State::Inquiring(ref it) => {
                 self.hears_quorum(now, members) || self.hearing.is_dialling(now, it.began_at())
             }

@@ -61,21 +61,6 @@ fn voters_that_restart_still_refuse_the_slots_of_a_host_that_was_ahead_of_them()
 }
 
 #[test]
-#[should_panic(expected = "it would sign again")]
-fn known_issue_a_voter_that_loses_its_marks_frees_no_slot() {
-    let mut net = Net::with(4, 4, false);
-    net.begin(10);
-    net.link(0, 1..3);
-    net.run(12.0);
-    assert!(net.signs(10));
-    [0, 2].into_iter().for_each(|index| net.wipe(index));
-    net.begin(10);
-    net.link(0, 1..4);
-    net.run(30.0);
-    assert!(!net.signs(10), "it would sign again");
-}
-
-#[test]
 fn no_vote_is_given_before_the_sync_unless_the_disk_hangs() {
     let mut net = running();
     (1..3).for_each(|voter| net.nodes[voter].is_stalled = true);
@@ -218,4 +203,39 @@ fn a_flood_of_claims_causes_few_writes() {
     let mut net = Net::new(4);
     net.report(1, Report::LinkUp(PeerId(0)));
     assert_eq!((1..50).filter_map(|it| net.claim(it, 10)).count(), 2);
+}
+
+#[test]
+fn the_vote_of_a_peer_with_a_set_that_the_claimant_lacks_does_not_count() {
+    let mut net = running();
+    let own = (0, net.epoch.fingerprint());
+    for (sets, signs) in [
+        (vec![own, (11, 7)], [true, false]),
+        (vec![(0, 7)], [false, false]),
+        (vec![own], [true, true]),
+    ] {
+        let setup =
+            wire::lookup::Setup { sets: List(sets), told: 0, timing: 0, max_block_bytes: 0 };
+        let message = wire::lookup::Lookup::Setup { setup };
+        let control = Box::new(Control::Lookup { message });
+        (2..4).for_each(|peer| net.report(0, Report::Message(PeerId(peer), control.clone())));
+        assert_eq!([10, 11].map(|slot| net.signs(slot)), signs);
+    }
+}
+
+#[test]
+fn a_snapshot_from_before_a_block_that_peers_show_gives_up_the_told_slots_of_its_start() {
+    for (last_signed, signs) in [(2, [false, false, true]), (3, [true; 3])] {
+        let mut net = running();
+        let snapshot = net.nodes[0].clone();
+        net.wipe(0);
+        net.nodes[0] = net.configured(0, |it| {
+            (it.socket, it.last_signed) = (snapshot.config.socket, Some(last_signed))
+        });
+        net.nodes[0].read_disk_of(&snapshot, net.now);
+        net.begin(10);
+        net.link(0, 1..4);
+        net.run(12.0);
+        assert_eq!([10, 11, 12].map(|slot| net.signs(slot)), signs);
+    }
 }

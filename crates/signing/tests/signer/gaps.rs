@@ -268,12 +268,22 @@ fn used_disks_that_have_no_role_and_no_record_do_not_vouch_for_the_present() {
 }
 
 #[test]
+fn upgraded_spares_that_were_once_active_do_not_vouch_for_the_present() {
+    assert!(!upgraded_spares_sign_again(2), "it would sign again");
+}
+
+#[test]
 #[should_panic(expected = "it would sign again")]
-fn known_issue_upgraded_spares_that_were_once_active_do_not_vouch_for_the_present() {
+fn known_issue_upgraded_spares_that_were_active_a_slot_ago_do_not_vouch_for_the_present() {
+    assert!(!upgraded_spares_sign_again(9), "it would sign again");
+}
+
+/// Three spares start first, which have seen blocks up to this slot. Only validator 3 has seen that of slot 10.
+fn upgraded_spares_sign_again(last_seen: Slot) -> bool {
     let mut net = Net::with(4, 4, false);
     for index in 0..3 {
         net.nodes[index] = net.configured(index, |it| it.has_run = true);
-        let header = *net.header(3, 2);
+        let header = *net.header(3, last_seen);
         let Node { signer, members, .. } = &mut net.nodes[index];
         signer.on_reached(10);
         signer.on_read(members, &[[header; 2]], false);
@@ -283,5 +293,5 @@ fn known_issue_upgraded_spares_that_were_once_active_do_not_vouch_for_the_presen
     net.begin(10);
     (0..2).for_each(|index| net.link(index, index + 1..3));
     net.run(30.0);
-    assert!(!net.signs(10), "it would sign again");
+    net.signs(10)
 }

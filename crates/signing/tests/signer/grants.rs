@@ -336,7 +336,10 @@ fn it_loses_that_slot_if_the_spare_has_had_it_even_from_voters_that_have_lost_th
         net.begin(12);
         net.run(2.0);
         assert!(net.signs(12));
-        (1..4).filter(|_| are_wiped).for_each(|index| net.wipe(index));
+        if are_wiped {
+            (1..4).for_each(|index| net.wipe(index));
+            net = net.without_marks();
+        }
         take_over(&mut net, first, 1..4);
         for slot in [12, 12, 14] {
             unlink(&mut net, 1..4);

@@ -117,6 +117,36 @@ fn known_issue_twins_do_not_both_sign_if_one_has_two_thirds_from_peers_behind_na
 }
 
 #[test]
+fn a_first_host_with_one_peer_of_two_signs_at_a_launch_or_after_a_promotion_or_the_other_peer() {
+    for remedy in ["launch", "promotion", "peer"] {
+        let mut net = Net::with(3, 3, remedy != "launch");
+        if remedy == "launch" {
+            net.slot = 0;
+            (0..3).for_each(|index| net.wipe(index));
+            net.begin(1);
+        }
+        net.link(0, [1]);
+        net.run(30.0);
+        if remedy != "launch" {
+            assert_eq!(net.nodes[0].hindrance(net.now), Some(Hindrance::KeyIsContested));
+        }
+        match remedy {
+            "promotion" => net.promote(0),
+            "peer" => net.link(0, [2]),
+            _ => {}
+        }
+        net.run(5.0);
+        net.restart(0);
+        net.begin(net.slot);
+        net.link(0, [1]);
+        net.run(15.0);
+        net.begin(net.slot + 3);
+        net.run(1.0);
+        assert!(net.signs(net.slot), "{remedy}");
+    }
+}
+
+#[test]
 fn in_a_large_set_twins_do_not_both_sign_if_each_takes_half_for_a_quorum() {
     let sides: [Reachable; 2] = [|it| it % 2 == 0, |it| it % 2 == 1];
     let signs = sides.map(|reachable| {
@@ -130,8 +160,7 @@ fn in_a_large_set_twins_do_not_both_sign_if_each_takes_half_for_a_quorum() {
 }
 
 #[test]
-#[should_panic(expected = "both would sign")]
-fn known_issue_among_three_twins_that_begin_with_one_peer_each_do_not_both_sign() {
+fn among_three_twins_that_begin_with_one_peer_each_do_not_both_sign() {
     let sides = [1, 2].map(|peer| {
         let mut net = Net::new(3);
         net.link(0, [peer]);
@@ -152,5 +181,21 @@ fn known_issue_a_snapshot_of_a_running_nodes_volume_refuses_a_slot_whose_witness
     net.begin(10);
     net.link(0, 1..3);
     net.run(12.0);
+    assert!(!net.signs(10), "it would sign again");
+}
+
+/// The three that are up have new disks, and see the same as at a launch with one of four down.
+#[test]
+#[should_panic(expected = "it would sign again")]
+fn known_issue_voters_that_all_forget_their_marks_at_once_free_no_slot() {
+    let mut net = grants::running();
+    for index in 0..3 {
+        net.wipe(index);
+        let Node { signer, members, .. } = &mut net.nodes[index];
+        signer.on_grant_news(net.now, members, &GrantNews::Read(None));
+    }
+    net.begin(10);
+    (0..2).for_each(|index| net.link(index, index + 1..3));
+    net.run(30.0);
     assert!(!net.signs(10), "it would sign again");
 }

@@ -6,6 +6,7 @@ mod gaps;
 mod grants;
 mod histories;
 mod limits;
+mod lost_marks;
 mod model;
 mod moves;
 mod pauses;

@@ -134,8 +134,7 @@ fn hosts_that_have_stopped_without_their_spares_go_on_beside_a_new_host() {
 
 /// Validators 0 and 1 each have an old host on one side of a partition, and a new one on the other.
 #[test]
-#[should_panic(expected = "both sign")]
-fn known_issue_crossed_hosts_do_not_grant_their_keys_to_each_others_successors() {
+fn crossed_hosts_do_not_grant_their_keys_to_each_others_successors() {
     let [one, other] = [0, 1].map(|side| {
         let mut net = mesh();
         let (first, new) = (net.nodes.clone(), net.process(1 - side));
@@ -144,7 +143,14 @@ fn known_issue_crossed_hosts_do_not_grant_their_keys_to_each_others_successors()
             _ => first.get(it).filter(|_| it % 2 == side),
         };
         let disks = [0, 1, 2, 3].map(disk);
-        signers(&mut net, disks, [false; 4])
+        signers(&mut net, disks, [false; 4]);
+        // Only node 0 has turns, so the others ask for their votes when they publish.
+        let (now, slot) = (net.now, net.slot);
+        net.nodes.iter_mut().for_each(|it| it.begin_signing(now, slot));
+        net.run(1.0);
+        let signs = |it: &Node| it.signer.may_sign(net.now, &it.members, slot, None).is_ok();
+        Vec::from_iter(net.nodes.iter().map(signs))
     });
     assert!(!(0..4).any(|it| one[it] && other[it]), "both sign");
+    assert!(one[1] && other[0], "each new host has two voters that are sound");
 }

@@ -50,6 +50,12 @@ impl GuardHistory {
         self.state.slots.keys().copied()
     }
 
+    /// The last slot that may have been signed, even if it is no longer listed.
+    pub fn last_used(&self) -> Option<Slot> {
+        let ends = self.state.spans.iter().map(|it| it.end).chain(self.state.floor);
+        ends.filter_map(|end| end.checked_sub(1)).chain(self.reserved()).max()
+    }
+
     /// Those of the [reserved](Self::reserved) slots whose roots are on record.
     pub fn recorded(&self) -> impl DoubleEndedIterator<Item = Slot> {
         self.reserved().filter(|&slot| self.state.root(slot).is_some())

@@ -10,6 +10,7 @@
 
 use std::fs::{self, OpenOptions, TryLockError};
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -60,24 +61,20 @@ impl SecondGuard {
     ///
     /// The other's floor and spans are left out. After damage they take whole heights, which would halt a chain with rounds.
     pub fn take_in(&self, other: &GuardHistory) -> Result<(), GuardError> {
-        self.locked(|guard| {
-            let mut state = guard.lock();
-            let is_new = |slot: &Slot| !state.slots.contains_key(slot) && !state.has_merged(*slot);
-            let new = Vec::from_iter(other.reserved().filter(is_new));
-            let Some(&last) = new.last() else { return Ok(()) };
-            let claim = |slot| (slot, other.state.root(slot).map_or(Claim::Unknown, Claim::Signed));
-            state.slots.extend(new.into_iter().map(claim));
-            let mut spans = state.spans.clone();
-            for displaced in state.displaced_by(last, guard.doubted_slots) {
-                state.slots.remove(&displaced);
-                spans.push(displaced..displaced + 1);
-            }
-            let (floor, spans) = merge(state.floor.unwrap_or(0), spans);
-            (state.floor, state.spans) = (Some(floor), spans.clone());
-            let (file, slots) = (guard.file()?, state.slots.keys().copied().collect());
-            guard.write_roots(&*file, &state)?;
-            Ok(guard.write_reservations(&*file, &mut state, floor, &spans, &slots)?)
-        })
+        self.locked(|guard| Ok(take_in(guard, other, Vec::new())?))
+    }
+
+    /// Has the `first` guard refuse all that this one does. One that is damaged stays so, until its next reservation.
+    pub fn share_with(&self, first: &Guard) -> io::Result<()> {
+        let (own, theirs) = (self.guard.history(), first.history().state);
+        if theirs.is_in_doubt || theirs.floor.is_none() {
+            return Err(io::Error::other("the signing guard is damaged"));
+        }
+        let mut spans = own.state.spans.clone();
+        spans.extend(own.state.floor.map(|floor| 0..floor));
+        // The two files displace the same slots, unless the first is older.
+        spans.retain(|it| !it.is_empty() && !first.history().is_used(it.end - 1));
+        take_in(first, &own, spans)
     }
 
     /// Why nothing can be reserved, if the last attempt to use the file has failed. A [probe](Self::probe) tries again.
@@ -88,6 +85,11 @@ impl SecondGuard {
     /// A name that the file loses once anything but a node has changed it. Voters pass marks on by it.
     pub fn name(&self) -> Option<Place> {
         self.place.stamp.name()
+    }
+
+    /// Has the file draw a new name. Every earlier snapshot of its volume then has an outdated one.
+    pub fn forget_name(&self) {
+        self.place.stamp.forget();
     }
 
     /// Where it is.
@@ -201,6 +203,28 @@ impl SecondGuard {
         drop(state);
         guard.rewrite(&self.place)
     }
+}
+
+/// Adds the slots that another file lists, and these spans, and syncs if any is new.
+fn take_in(guard: &Guard, other: &GuardHistory, mut spans: Vec<Range<Slot>>) -> io::Result<()> {
+    let mut state = guard.lock();
+    let is_new = |slot: &Slot| !state.slots.contains_key(slot) && !state.has_merged(*slot);
+    let new = Vec::from_iter(other.reserved().filter(is_new));
+    let Some(last) = new.last().copied().or(spans.first().map(|it| it.start)) else {
+        return Ok(());
+    };
+    let claim = |slot| (slot, other.state.root(slot).map_or(Claim::Unknown, Claim::Signed));
+    state.slots.extend(new.into_iter().map(claim));
+    spans.extend(state.spans.clone());
+    for displaced in state.displaced_by(last, guard.doubted_slots) {
+        state.slots.remove(&displaced);
+        spans.push(displaced..displaced + 1);
+    }
+    let (floor, spans) = merge(state.floor.unwrap_or(0), spans);
+    (state.floor, state.spans) = (Some(floor), spans.clone());
+    let (file, slots) = (guard.file()?, state.slots.keys().copied().collect());
+    guard.write_roots(&*file, &state)?;
+    guard.write_reservations(&*file, &mut state, floor, &spans, &slots)
 }
 
 /// A disk with one file, whatever name is asked for. Its folder is somebody else's.

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use swell_codec::Commitment;
 
-use super::claims::{MAX_INHERITED, MAX_MARKS, Mark};
+use super::claims::{MAX_INHERITED, MAX_MARKS, Mark, Unchecked};
 use super::grants::{Claim, ProcessId, Release, Taken, Terms, Ticket};
 use super::primitives::Into;
 use super::{Control, Field, List, Malformed, wire_enum, wire_struct};
@@ -55,10 +55,36 @@ wire_enum! {
         16 => ClaimSlots { mark: Mark, heir_of: List<ProcessId, MAX_INHERITED>, trusts_guard: bool },
         /// That mark is synced. These marks of other processes were on its slots before it.
         17 => Vote { mark: Mark, rivals: List<Mark, MAX_MARKS> },
+        /// A `Vote` from a new disk, which has yet to learn whether its key has voted before.
+        18 => NewDiskVote { mark: Mark, rivals: List<Mark, MAX_MARKS> },
+        /// A `Vote` from a used disk, which has yet to learn whether it is its key's latest.
+        19 => UsedDiskVote { mark: Mark, rivals: List<Mark, MAX_MARKS> },
+        /// Asks for the receiver's marks of a key, since the sender may have lost its own.
+        20 => AskMarks { key: PublicKey },
+        /// The answer to `AskMarks`. The sender may itself lack marks that were made up to the slot `gap`.
+        21 => Marks { key: PublicKey, marks: List<Mark, MAX_MARKS>, gap: Option<Slot> },
     }
 }
 
 impl Signing {
+    /// The kind of vote that a voter in this state gives.
+    pub fn vote(mark: Mark, rivals: List<Mark, MAX_MARKS>, unchecked: Option<Unchecked>) -> Self {
+        match unchecked {
+            None => Self::Vote { mark, rivals },
+            Some(Unchecked::NewDisk) => Self::NewDiskVote { mark, rivals },
+            Some(Unchecked::UsedDisk) => Self::UsedDiskVote { mark, rivals },
+        }
+    }
+
+    /// Why the sender of a vote may have lost marks without knowing it.
+    pub fn unchecked(&self) -> Option<Unchecked> {
+        match self {
+            Self::NewDiskVote { .. } => Some(Unchecked::NewDisk),
+            Self::UsedDiskVote { .. } => Some(Unchecked::UsedDisk),
+            _ => None,
+        }
+    }
+
     /// The last slot of which an answer's witness may have missed a header.
     pub fn missed(&self) -> Option<Slot> {
         match self {
@@ -78,6 +104,8 @@ impl Signing {
             Self::Recall | Self::Kept | Self::Withdraw => 1,
             Self::Confirm { .. } | Self::Confirmed { .. } => 1,
             Self::ClaimSlots { .. } | Self::Vote { .. } => 1,
+            Self::NewDiskVote { .. } | Self::UsedDiskVote { .. } => 1,
+            Self::AskMarks { .. } | Self::Marks { .. } => 1,
             Self::AskFor { .. } | Self::Released { .. } => 2,
             Self::Relay { .. } => 4,
         }

@@ -245,6 +245,10 @@ fn signings(header: Header) -> Vec<(&'static str, Control)> {
             Signing::ClaimSlots { mark, heir_of: List(vec![[7; 8]]), trusts_guard: true },
         ),
         ("Signing::Vote", Signing::Vote { mark, rivals: List(vec![mark]) }),
+        ("Signing::NewDiskVote", Signing::NewDiskVote { mark, rivals: List(vec![mark]) }),
+        ("Signing::UsedDiskVote", Signing::UsedDiskVote { mark, rivals: List(vec![mark]) }),
+        ("Signing::AskMarks", Signing::AskMarks { key }),
+        ("Signing::Marks", Signing::Marks { key, marks: List(vec![mark]), gap: Some(302) }),
         ("Signing::GapAnswer", Signing::GapAnswer { testimony: testimony.clone(), missed: 300 }),
         (
             "Signing::SignedGapAnswer",

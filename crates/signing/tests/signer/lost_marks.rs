@@ -1,0 +1,230 @@
+//! A voter that has lost its marks, or may have, gives no slot to a second process. Its votes count again afterwards.
+
+use super::*;
+
+impl Net {
+    /// Starts a process on a node's host. It reads these files, or an empty directory.
+    fn start_with(&mut self, index: usize, disk: Option<&Node>) {
+        self.wipe(index);
+        let grants = disk.and_then(|it| it.grants.clone());
+        let Node { signer, members, .. } = &mut self.nodes[index];
+        signer.on_grant_news(self.now, members, &GrantNews::Read(grants));
+        self.tell(index, self.slot);
+    }
+
+    fn link_all(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        let nodes = Vec::from_iter(nodes);
+        for (at, &one) in nodes.iter().enumerate() {
+            self.link(one, nodes[at + 1..].iter().copied());
+        }
+    }
+
+    fn isolate(&mut self, index: usize) {
+        (0..self.nodes.len()).filter(|&it| it != index).for_each(|it| self.cut(index, it));
+    }
+
+    /// The first of so many slots that node 0 signs, as the chain goes on.
+    fn first_signed(&mut self, count: u64) -> Option<Slot> {
+        (self.slot..self.slot + count).find(|&slot| {
+            self.begin(slot);
+            self.run(2.0);
+            self.signs(slot)
+        })
+    }
+}
+
+/// All validators have begun with empty disks, and have met.
+fn launched(size: usize, follows_clock: bool) -> Net {
+    let mut net = Net::with(size, size, follows_clock);
+    (0..size).for_each(|index| net.start_with(index, None));
+    net.link_all(0..size);
+    net.run(10.0);
+    net
+}
+
+/// Node 0 signs slot 20 with the votes of the first half of its voters and one more, which is given.
+fn signs_with_bare_majority(net: &mut Net) -> usize {
+    let (size, shared) = (net.nodes.len(), net.nodes.len() / 2);
+    (shared + 1..size).for_each(|it| net.cut(0, it));
+    net.begin(20);
+    net.run(1.0);
+    assert!(net.signs(20));
+    shared
+}
+
+/// Node 0 starts on an empty disk. Its peers' grants withhold nothing, so only their votes can refuse a slot.
+fn start_again_by_votes_alone(net: &mut Net) {
+    net.start_with(0, None);
+    net.tamper = Box::new(|_, message| {
+        if let Signing::Terms { terms: wire::grants::Terms::Granted { offer } } = message {
+            offer.taken = Default::default();
+            offer.predecessor.iter_mut().for_each(|it| it.guess = Default::default());
+        }
+    });
+}
+
+#[test]
+fn a_voter_that_loses_its_marks_frees_no_slot() {
+    let mut net = Net::with(4, 4, false);
+    net.begin(10);
+    net.link(0, 1..3);
+    net.run(12.0);
+    assert!(net.signs(10));
+    [0, 2].into_iter().for_each(|index| net.start_with(index, None));
+    net.begin(10);
+    net.link(0, 1..4);
+    net.run(30.0);
+    assert!(!net.signs(10), "it would sign again");
+}
+
+#[test]
+fn a_wiped_or_restored_voter_frees_no_slot_and_votes_on_later_ones() {
+    for size in [4, 12] {
+        for (is_restored, are_all_up) in
+            [(false, false), (false, true), (true, false), (true, true)]
+        {
+            let mut net = launched(size, false);
+            // The backup is of a stopped node, and is put back in place.
+            net.stop(size / 2);
+            let backup = net.nodes[size / 2].clone();
+            net.start_with(size / 2, Some(&backup));
+            net.link_all(0..size);
+            net.run(10.0);
+            let shared = signs_with_bare_majority(&mut net);
+            net.start_with(shared, is_restored.then_some(&backup));
+            start_again_by_votes_alone(&mut net);
+            let up = Vec::from_iter((0..size).filter(|&it| are_all_up || it != 1));
+            net.isolate(1);
+            net.link_all(up);
+            net.run(30.0);
+            let expected = if are_all_up || size > 4 { 22 } else { 24 };
+            assert_eq!(net.first_signed(6), Some(expected), "{size} {is_restored} {are_all_up}");
+        }
+    }
+}
+
+#[test]
+fn a_voter_that_crashes_while_it_votes_from_memory_frees_no_slot() {
+    let mut net = launched(4, false);
+    let synced = net.nodes[2].clone();
+    net.nodes[2].is_stalled = true;
+    net.cut(0, 3);
+    net.begin(20);
+    net.run(2.0);
+    assert!(net.signs(20));
+    net.start_with(2, Some(&synced));
+    start_again_by_votes_alone(&mut net);
+    net.link_all(0..4);
+    net.run(30.0);
+    assert_eq!(net.first_signed(6), Some(22));
+}
+
+#[test]
+fn a_spare_that_becomes_active_frees_no_slot() {
+    let mut net = launched(4, false);
+    let mut spare = net.process(2);
+    spare.signer.on_grant_news(net.now, &spare.members, &GrantNews::Read(None));
+    twins::meet(&mut net.nodes[2], &mut spare, net.now);
+    signs_with_bare_majority(&mut net);
+    net.isolate(1);
+    net.wipe(2);
+    net.nodes[2] = spare;
+    start_again_by_votes_alone(&mut net);
+    net.begin(20);
+    net.run(4.0);
+    net.promote(2);
+    net.link_all([0, 2, 3]);
+    net.run(60.0);
+    assert_eq!(net.first_signed(6), Some(24));
+}
+
+#[test]
+fn a_network_that_is_wiped_one_node_after_another_keeps_its_told_slot() {
+    for size in [2, 3, 4, 12] {
+        let mut net = launched(size, false);
+        net.show(9, 1..size);
+        for index in (1..size).chain(1..size) {
+            net.start_with(index, None);
+            net.link_all(0..size);
+            net.run(5.0);
+        }
+        assert_eq!([10, 11].map(|slot| net.signs(slot)), [true; 2], "{size}");
+        // Nothing of the gaps is left on the disks either.
+        (0..size).for_each(|index| net.restart(index));
+        net.begin(12);
+        net.link_all(0..size);
+        net.run(5.0);
+        assert!(net.signs(12), "{size}");
+    }
+}
+
+#[test]
+fn voters_that_lose_their_disks_together_vote_again_after_their_gaps_and_restarts() {
+    for follows_clock in [false, true] {
+        let mut net = launched(4, follows_clock);
+        net.show(9, 1..4);
+        (1..3).for_each(|index| net.start_with(index, None));
+        net.link_all(0..4);
+        net.run(30.0);
+        (1..3).for_each(|index| net.restart(index));
+        net.link_all(0..4);
+        net.begin(13);
+        net.run(30.0);
+        assert!(!net.signs(13));
+        assert!(net.first_signed(4).is_some(), "{follows_clock}");
+    }
+}
+
+#[test]
+fn a_new_host_whose_last_may_run_votes_once_it_is_promoted_or_all_have_answered() {
+    for is_promoted in [false, true] {
+        let mut net = launched(4, false);
+        net.isolate(1);
+        net.wipe(2);
+        net.nodes[2] = net.process(2);
+        let Node { signer, members, .. } = &mut net.nodes[2];
+        signer.on_grant_news(net.now, members, &GrantNews::Read(None));
+        net.begin(20);
+        net.link_all([0, 2, 3]);
+        net.run(60.0);
+        net.restart(2);
+        net.link_all([0, 2, 3]);
+        net.begin(30);
+        assert_eq!(net.first_signed(10), None);
+        assert!(net.nodes[2].signer.withholds_votes());
+        if is_promoted {
+            net.promote(2);
+        } else {
+            net.link(2, [1]);
+            net.run(30.0);
+        }
+        assert!(net.first_signed(6).is_some() && !net.nodes[2].signer.withholds_votes());
+    }
+}
+
+#[test]
+fn one_liar_opens_no_gap_at_a_launch_or_a_restart() {
+    use wire::grants::Terms;
+    let mut net = Net::with(4, 4, false);
+    net.tamper = Box::new(|from, message| match message {
+        Signing::Answer { .. } | Signing::Terms { .. } | Signing::Claim { .. } => {}
+        Signing::Ask { .. } | Signing::Confirmed { .. } => {}
+        _ if from == 3 => *message = Signing::Kept,
+        _ => {}
+    });
+    let lie = Terms::Held { process: [7; 8], left_in: 10, is_guarded: false };
+    for slot in [10, 12] {
+        net.slot = slot;
+        for index in 0..3 {
+            let last = net.nodes[index].clone();
+            net.start_with(index, Some(&last));
+        }
+        net.link_all(0..4);
+        for index in 0..3 {
+            let message = Box::new(Signing::Terms { terms: lie }.into());
+            net.report(index, Report::Message(PeerId(3), message));
+        }
+        net.run(5.0);
+        assert!(net.signs(slot), "{slot}");
+    }
+}
