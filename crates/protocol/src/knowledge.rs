@@ -31,6 +31,8 @@ pub struct Faults {
     pub is_disk_stalled: bool,
     /// True if the shared guard would refuse every claim. It may renew the lease all the same.
     pub has_guard_fault: bool,
+    /// True if the clock has gone back among the slots that this key has signed, so that its guard refuses its coming turns.
+    pub has_signed_ahead: bool,
     /// The blocks that the disk has had and lacks.
     pub lost_blocks: LostBlocks,
 }
@@ -86,8 +88,11 @@ impl<'a> Knowledge<'a> {
             (!self.is_follower && !self.signer.is_ready(self.now, members))
                 .then(|| Reason::Signing(hindrance().unwrap_or(Hindrance::Asking)))
         };
-        let unguarded = Reason::Signing(Hindrance::GuardUnreachable);
-        match symptom.or_else(unsigning).or(self.faults.has_guard_fault.then_some(unguarded)) {
+        let refused = first([
+            (self.faults.has_guard_fault, Reason::Signing(Hindrance::GuardUnreachable)),
+            (self.faults.has_signed_ahead, Reason::Signing(Hindrance::TurnIsTaken)),
+        ]);
+        match symptom.or_else(unsigning).or(refused) {
             Some(symptom) => Err(self.isolation().unwrap_or(symptom)),
             None => Ok(()),
         }

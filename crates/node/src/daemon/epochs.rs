@@ -90,9 +90,16 @@ pub async fn of_use(
     Ok(sets)
 }
 
-/// Refuses a set that the node would refuse even if it had room.
+/// Refuses a set that the node would refuse even if it had room, and one that the whole network is late for.
 pub async fn check_fit(node: &Node, set: ValidatorSet) -> Result<(), Box<dyn Error>> {
     let slot = set.first_slot;
+    if node.ask(move |driver| driver.has_network_passed(slot)).await? {
+        return Err(format!(
+            "the epoch of slot {slot} comes too late, since the network has gone on by the one before it; \
+             take it out of the roster before any node restarts, and add it with a later first slot"
+        )
+        .into());
+    }
     let set = match node.ask(move |driver| driver.has_set(slot)).await? {
         true => set,
         false => node.check_new_set(&permit(&node.0.jobs.saving_epoch).await, set).await?,

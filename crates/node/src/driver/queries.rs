@@ -129,6 +129,7 @@ impl Driver {
             is_disk_stalled: self.disk.write_time().max(self.disk.read_time()) >= SLOW_DISK
                 || self.guards.files.is_frozen(),
             has_guard_fault: self.guards.fault().is_some(),
+            has_signed_ahead: self.has_signed_ahead(),
             lost_blocks: self.feeder.lost_blocks(),
         };
         let told = &mut self.clients.callers.faults;

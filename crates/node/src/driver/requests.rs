@@ -87,6 +87,16 @@ impl Driver {
         self.swarm().next_turn_without(is_used)
     }
 
+    /// True if, by the clock, the guard refuses the next turn and the first beyond the live slots. One false slot costs only its turn.
+    pub(super) fn has_signed_ahead(&self) -> bool {
+        let members = self.swarm().live().members();
+        let is_used = |slot: Slot| self.guards.is_used(self.store(), slot);
+        let turn_after = |last: Slot| members.next_turn(|slot| slot <= last).filter(|&it| is_used(it));
+        members.follows_clock()
+            && turn_after(members.slot())
+                .is_some_and(|next| turn_after(next.max(*members.live_slots().end())).is_some())
+    }
+
     pub fn may_publish(
         &mut self,
         slot: Slot,

@@ -243,6 +243,17 @@ impl Driver {
         Ok(())
     }
 
+    /// True if the network has gone past this slot, and still goes by an earlier set. A set that began there would
+    /// put certified blocks out of turn, and would end its leavers' terms early.
+    pub fn has_network_passed(&self, first_slot: Slot) -> bool {
+        let members = self.swarm().live().members();
+        (members.current_epoch().first_slot() + 1..*members.live_slots().start()).contains(&first_slot)
+            && !self.has_set(first_slot)
+            && !self.is_slot_a_guess()
+            && !self.lacks_set(members.slot())
+            && self.swarm().is_sure_of_set()
+    }
+
     /// True if a set that begins at this slot was taken before.
     pub fn has_set(&self, first_slot: Slot) -> bool {
         self.sets.sequence.contains_key(&first_slot)

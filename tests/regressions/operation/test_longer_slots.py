@@ -1,0 +1,23 @@
+"""A longer `slot_ms` takes a network that follows the clock back to slots that it has signed."""
+
+import time
+
+import pytest
+
+from rig import block, happens
+
+
+@pytest.mark.bug("O467")
+@pytest.mark.nightly
+@pytest.mark.seconds(35)
+def test_a_node_whose_coming_turns_are_all_signed_is_not_ready(network, trigger):
+    net = network(4, "--slot-ms", 250, schedule=[0, 1, 2, 3]).up()
+    for slot in range(net.slot() + 1, 80):
+        net.wait_for_slot(slot)
+        net.proposer(slot).offer(slot, block(1000))
+    net.roster.set(**({"slot_ms": 1000} if trigger else {"retained_slots": 3000}))
+    for node in net:
+        node.restart()
+    time.sleep(5)
+    expected = {"turn_is_taken" if trigger else None}
+    assert happens(lambda: {(it.readiness().json or {}).get("reason") for it in net} == expected, 10)

@@ -1,0 +1,61 @@
+"""A roster whose new epoch has begun before any operator has installed it."""
+
+import time
+
+import pytest
+
+from rig import block, happens, require, until
+from rig.sandbox import run
+
+
+def certify_and_install(net, trigger):
+    """Returns the slots, roots and certificates of blocks from before the roster was replaced."""
+    new, blocks = net.roster.copy(net.folder / "new.toml"), []
+    run(net.build, "roster", "change", new.path, "--at-slot", net.slot() + (2 if trigger else 12))
+    for slot in range(net.slot() + 1, net.slot() + 10):
+        net.wait_for_slot(slot)
+        root = net.proposer(slot).publish(slot, block(1000))
+        blocks.append((slot, root, require(net[0].certificate(root)).json))
+    new.copy(net.roster.path)
+    return blocks
+
+
+def denials(node, blocks):
+    for slot, root, certificate in blocks:
+        listed = node.slot_blocks(slot)
+        is_omitted = listed and root not in [it["root"] for it in listed["blocks"]]
+        if is_omitted or node.verify(certificate).error == "bad_certificate":
+            yield slot
+
+
+def last_epoch(node):
+    return node.status()["roster"]["epochs"][-1]["first_slot"]
+
+
+@pytest.mark.bug("W466")
+@pytest.mark.seconds(20)
+def test_a_late_reload_denies_no_certified_block_and_a_later_epoch_is_taken(network, trigger):
+    net = network(4, "--slot-ms", 1000).up()
+    old = net.roster.copy(net.folder / "old.toml")
+    blocks = certify_and_install(net, trigger)
+    for node in net:
+        node.reload()
+        until(lambda it=node: "too late" in it.log() or last_epoch(it), 10, "no reload")
+    time.sleep(2)
+    assert not list(denials(net.wait_ready()[0], blocks))
+    if trigger:
+        old.copy(net.roster.path)
+        net.change_roster("--at-slot", first := net.slot() + 30)
+        assert happens(lambda: all(last_epoch(node) == first for node in net), 10)
+
+
+@pytest.mark.open
+@pytest.mark.bug("W466")
+@pytest.mark.nightly
+@pytest.mark.seconds(25)
+def test_a_restart_with_a_late_epoch_denies_no_certified_block(network, trigger):
+    net = network(4, "--slot-ms", 1000).up()
+    blocks = certify_and_install(net, trigger)
+    for node in net:
+        node.restart()
+    assert not list(denials(net.wait_ready()[0], blocks))
