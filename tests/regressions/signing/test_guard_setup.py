@@ -147,3 +147,16 @@ def test_tls_and_credentials(network, proof):
     etcd.add_user("another", "secret", net[1])
     net.advance(2)
     assert node.insist(2, block(), 10)
+
+
+@pytest.mark.bug("C468")
+@pytest.mark.seconds(15)
+def test_a_new_id_keeps_the_enrolment_of_an_earlier_process(network, trigger):
+    net = network(4, "--slot-ms", 500, "--schedule", 0)
+    node, etcd = net[0], Etcd(net, 1).guard(net[0])
+    net.up()
+    until(lambda: "enrolment" in etcd.entries(node), 30, "the key is not enrolled")
+    if trigger:
+        node.restart().wait_ready()
+    etcd.guard(node)
+    assert happens(lambda: "enrolment" in etcd.entries(node), 15)

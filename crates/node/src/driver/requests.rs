@@ -91,7 +91,8 @@ impl Driver {
     pub(super) fn has_signed_ahead(&self) -> bool {
         let members = self.swarm().live().members();
         let is_used = |slot: Slot| self.guards.is_used(self.store(), slot);
-        let turn_after = |last: Slot| members.next_turn(|slot| slot <= last).filter(|&it| is_used(it));
+        let turn_after =
+            |last: Slot| members.next_turn(|slot| slot <= last).filter(|&it| is_used(it));
         members.follows_clock()
             && turn_after(members.slot())
                 .is_some_and(|next| turn_after(next.max(*members.live_slots().end())).is_some())

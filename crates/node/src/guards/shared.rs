@@ -106,6 +106,8 @@ struct Memory {
     /// The last enrolment that this process has made, and the last that it has stored.
     enrolment: Option<Enrolment>,
     stored_enrolment: Option<Enrolment>,
+    /// The last that a poll has found. An earlier process may have made it.
+    found_enrolment: Option<Enrolment>,
     /// True if the last poll has found an enrolment.
     is_enrolled: bool,
     /// The floor that the key's certified blocks allow.
@@ -295,13 +297,18 @@ impl Inner {
                 let memory = self.memory();
                 // A record that has a new id has no enrolment, and the old one still holds.
                 let is_new = memory.enrolment != memory.stored_enrolment || !memory.is_enrolled;
-                (memory.enrolment.filter(|_| is_new), memory.prunable, memory.write_fault.is_some())
+                (
+                    memory.enrolment.or(memory.found_enrolment).filter(|_| is_new),
+                    memory.prunable,
+                    memory.write_fault.is_some(),
+                )
             };
             // Whatever fails here is tried again after a later poll.
             if let Some(it) = enrolment
                 && let Ok(Ok(())) = timeout(PATIENCE, self.guard.enrol(it.encoded())).await
             {
-                self.memory().stored_enrolment = enrolment;
+                let mut memory = self.memory();
+                memory.stored_enrolment = enrolment.filter(|_| memory.enrolment.is_some());
             }
             if has_failed || Instant::now() >= probe_at {
                 let outcome = timeout(PATIENCE, self.guard.probe()).await;
@@ -323,6 +330,7 @@ impl Inner {
                 (memory.floor, memory.is_enrolled) = (state.floor, state.enrolment.is_some());
                 let held = state.lease.map(|revision| GuardLease::Held { revision });
                 let enrolment = state.enrolment.as_ref().and_then(|it| Enrolment::decoded(it).ok());
+                memory.found_enrolment = enrolment.or(memory.found_enrolment);
                 (held.unwrap_or(GuardLease::Elsewhere), enrolment)
             }
             Err(_) => {
