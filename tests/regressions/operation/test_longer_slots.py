@@ -7,6 +7,10 @@ import pytest
 from rig import block, happens
 
 
+def reasons(net):
+    return {(node.readiness().json or {}).get("reason") for node in net}
+
+
 @pytest.mark.bug("O467")
 @pytest.mark.nightly
 @pytest.mark.seconds(35)
@@ -20,4 +24,4 @@ def test_a_node_whose_coming_turns_are_all_signed_is_not_ready(network, trigger)
         node.restart()
     time.sleep(5)
     expected = {"turn_is_taken" if trigger else None}
-    assert happens(lambda: {(it.readiness().json or {}).get("reason") for it in net} == expected, 10)
+    assert happens(lambda: reasons(net) == expected, 10)
