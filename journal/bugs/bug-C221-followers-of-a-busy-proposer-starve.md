@@ -15,3 +15,5 @@
 **The second cause.** The case on bulletins still failed on three busy cores. The author's share carries about 2.6 kB a second, and one copy of its log needs about 2.2, by arithmetic. It shared that evenly among up to four validators, so none had a whole log. Followers then moved to other validators, which began the log again.
 
 **The second fix.** Validators get a log in the order of their requests. A follower keeps the source that is bringing it the most, and moves only the other. On three cores the followers were unready in 38 of 56 samples before, and in none after. Tests: `a_scarce_upload_keeps_one_copy_…`, `a_follower_keeps_the_source_…`.
+
+The test of clients met the same cause with turns in rotation: a follower that started 18 s after the chain was never ready. It now takes 6 s. After 50 s of such a chain with the default retention, both this build and 0.2.0 took under 20 s, in one run each. Six followers of one busy proposer all stayed ready.

@@ -5,7 +5,7 @@ import time
 import pytest
 
 from regressions.steps import in_a_loop
-from rig import background, block, require
+from rig import background, block, happens, require
 
 
 def watch(network, has_places, upstream):
@@ -55,3 +55,27 @@ def test_a_follower_on_a_busy_proposers_tips_keeps_in_step(network, trigger):
     """In the control the upstream is another validator."""
     seen = watch(network, has_places=True, upstream=0 if trigger else 1)
     assert max(lag for _, lag in seen) < 50
+
+
+@pytest.mark.bug("C221")
+@pytest.mark.nightly
+@pytest.mark.seconds(35)
+def test_a_follower_that_starts_late_on_a_fast_chain_is_ready_by_bulletins(network, trigger):
+    """In the control it starts with the chain."""
+    flags = "--public", "--told-slots", "--slot-ms", 100, "--retained-slots", 100
+    net = network(7, *flags, schedule=list(range(7)))
+    follower, turns = net.add_follower(net[6:]), []
+    follower.flags = ["--trust-upstreams"]
+    net[6].configure(followers=[], other_followers=0)
+    net.start(nodes=net if trigger else net.nodes)
+
+    def propose():
+        slot = len(turns) + 1
+        net.advance(slot, list(net))
+        turns.append(background(net[slot % 7].offer, slot, block(2000)))
+
+    in_a_loop(net, propose, 0.1)
+    time.sleep(18)
+    if trigger:
+        follower.start()
+    assert happens(follower.is_ready, 40, pause=0.5), follower.readiness()

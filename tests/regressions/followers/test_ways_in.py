@@ -85,3 +85,25 @@ def test_a_second_link_that_was_down_at_the_start_is_used_once_it_is_sound(netwo
     began = time.monotonic()
     happens(have_spares, 150)
     assert time.monotonic() - began < 25
+
+
+@pytest.mark.bug("C163")
+@pytest.mark.nightly
+@pytest.mark.seconds(30)
+def test_the_last_release_ignores_knocks_and_records_that_are_passed_up(network, release):
+    """Validator 1 gets both, and is then upgraded."""
+    net = network(4, *BY_CLOCK, hosts=True)
+    first = net.add_follower(net[1:2])
+    relay = net.add_follower([first])
+    follower = net.add_follower([relay])
+    current, net[1].build = net[1].build, release
+    net[1].configure(advertise=[net[1].address, f"{net[2].host.ip}:9"])
+    net[2].configure(advertise=[net[2].address, f"{net[1].host.ip}:9"])
+    net[3].configure(advertise=[net[3].address, net[1].address])
+    net.up(nodes=net.nodes)
+    move(relay)
+    time.sleep(8)
+    assert all(node.is_ready() for node in [*net, first, relay]) and "ban" not in net[1].log()
+    net[1].build = current
+    net[1].restart()
+    assert happens(lambda: links_of(follower).get(relay.key) == relay.address, 30)
