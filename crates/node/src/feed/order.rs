@@ -150,7 +150,8 @@ impl Order {
             // Where slots are short, those of the last seconds are still live, but their blocks have passed by.
             let was_away = self.present_at.is_some() || !self.given.is_empty();
             self.returned = was_away.then_some((now, self.chain.slot));
-            let past = self.awaited.range_mut(..first_of(self.chain.slot, [0; 32]));
+            let end = self.returned.map_or(self.chain.first_live, |(_, slot)| slot);
+            let past = self.awaited.range_mut(..first_of(end, [0; 32]));
             past.for_each(|it| it.1.is_missed = true);
             (self.progress_at, self.part_at) = (now, now);
         }
