@@ -111,6 +111,39 @@ fn subscribers_stay_with_a_proposer_if_blocks_leave_them_no_time_to_move() {
     run_scenario(text).holds(&["P2a"]);
 }
 
+/// How long a client waits for each of six missed blocks, on a downlink that carries four fifths of the load. At 8% of
+/// that link, each block takes 14 s.
+fn waits_on_an_overloaded_downlink() -> Vec<f64> {
+    let outcome = run_scenario(
+        "seed = 1
+         warm_up_s = 10
+         tail_s = 0.5
+         network = { regions = 'world' }
+         node = { slot_s = 1 }
+         blocks = { size_mb = 0.25, count = 100 }
+         events = [
+             { at_s = 0, do = { scale-downlink = 0.23 }, who = { list = [4] } },
+             { at_s = 3, for_s = 6, do = 'kill', who = { list = [4] } },
+         ]
+         validators = { count = 5, classes = [{ mbps = 8, declared = false }] }",
+    );
+    (1..7).map(|block| outcome.held_at(4, block).unwrap_or(f64::INFINITY) - 9.0).collect()
+}
+
+#[test]
+fn a_downlink_that_leaves_out_blocks_makes_room_for_old_ones() {
+    let waits = waits_on_an_overloaded_downlink();
+    assert!(waits.iter().filter(|it| it.is_finite()).count() >= 3, "{waits:?}");
+}
+
+#[test]
+#[ignore = "long: .ci/run runs it"]
+#[should_panic(expected = "the first old block is late")]
+fn known_issue_m445_old_blocks_wait_while_the_queue_of_live_ones_grows() {
+    let first_s = waits_on_an_overloaded_downlink().into_iter().fold(f64::INFINITY, f64::min);
+    assert!(first_s < 12.0 + 14.0, "the first old block is late");
+}
+
 #[test]
 fn a_downlink_that_carries_four_fifths_of_the_load_completes_most_blocks_and_says_so() {
     let list = (0..100).map(|slot| format!("{{ slot = {slot}, proposer = {} }}", slot % 4));

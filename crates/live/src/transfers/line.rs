@@ -41,6 +41,11 @@ impl Line {
         self.next.is_some_and(|next| next < rank)
     }
 
+    /// True if a client's root waits to start.
+    pub fn has_next(&self) -> bool {
+        self.next.is_some()
+    }
+
     /// True if a client waits for an old block that is being fetched.
     pub fn has_client(&self, memory: &Memory) -> bool {
         self.iter(memory).any(|(rank, _)| rank != Rank::Unrequested)

@@ -4,6 +4,9 @@
 //! finish. So this node finishes what it has begun, and of the rest keeps the newest for which it has room. Those that
 //! it leaves out become old, and are fetched when there is room or a client asks.
 //!
+//! Peers send live blocks first, so old ones come only while none is queued. The node therefore leaves out some more
+//! while a client waits for an old block, which has its least share of the link in those pauses.
+//!
 //! A burst is no reason to do that, since a queue then brings every block soonest. Nor is an overload of the whole network,
 //! which proposers end by refusing blocks.
 
@@ -16,6 +19,7 @@ use super::scheduler::DEADLINE;
 use super::transfer::Transfer;
 use super::{Env, Transfers};
 use crate::cx::Cx;
+use crate::timing::HOUSEKEEPING;
 use crate::{Incident, Time, seconds};
 
 /// The load is averaged over about this long.
@@ -27,12 +31,37 @@ const LONGEST_QUEUE: Duration = Duration::from_secs(5);
 const BEARABLE_LOAD: f64 = 0.9;
 /// A block has been begun once one part in so many is in. Less may have come as seeds.
 const BEGUN_PART: u32 = 4;
+/// While clients wait for old blocks, live ones pause for this share of the time. Round trips take a part of each pause.
+const PAUSE_SHARE: f64 = 0.12;
+/// A pause begins once this much of one is owed.
+const LEAST_PAUSE: Duration = Duration::from_secs(1);
+
+/// The pauses in which an overloaded downlink fetches old blocks.
+#[derive(Default)]
+struct Pauses {
+    owed: Duration,
+    is_due: bool,
+    reviewed_at: Time,
+}
+
+impl Pauses {
+    /// Says whether live blocks must make a pause. Only time pays for one, so a block that never comes cannot prolong it.
+    fn review(&mut self, now: Time, are_wanted: bool, is_link_free: bool) -> bool {
+        let elapsed = (now - std::mem::replace(&mut self.reviewed_at, now)).min(HOUSEKEEPING);
+        let owed = self.owed + elapsed.mul_f64(if are_wanted { PAUSE_SHARE } else { 0.0 });
+        self.owed = if is_link_free { owed.saturating_sub(elapsed) } else { owed };
+        self.is_due =
+            are_wanted && self.owed > if self.is_due { Duration::ZERO } else { LEAST_PAUSE };
+        self.is_due
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Overflow {
     /// The wire bytes a second of the live blocks that this node is to receive, and when that was last worked out.
     offered: (f64, Time),
     is_leaving_out: bool,
+    pauses: Pauses,
 }
 
 impl Overflow {
@@ -93,7 +122,11 @@ impl Transfers {
         queue.sort_by_key(|it| {
             (!is_begun(it), it.is_contested() || order.is_postponed(it), it.age(now))
         });
-        let mut room = DEADLINE.max(2 * env.peers.members.slot_duration());
+        let are_wanted = self.line.has_client(&self.memory) || self.line.has_next();
+        let mut room = match self.overflow.pauses.review(now, are_wanted, queue.is_empty()) {
+            true => Duration::ZERO,
+            false => DEADLINE.max(2 * env.peers.members.slot_duration()),
+        };
         queue.retain(|it| {
             let is_kept = is_begun(it) || !room.is_zero();
             room = room.saturating_sub(needs(it));
