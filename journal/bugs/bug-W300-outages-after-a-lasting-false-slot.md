@@ -8,6 +8,8 @@
 
 **Fix.** The feed begins to hear anew once custody no longer counts a deletion that is ahead of the chain.
 
-**Test.** `tests/run --bug W300`, and `slots_are_heard_again_once_a_deletion_ahead_has_proved_false`.
+A node that is in step with its peers, and is ten retentions further within 2 s, also notes that *leap*. No block can have come and gone in those slots. Its disk then counts the deletions before the leap apart, and only those count while the chain is far below the leap's end. Its followers hear that number.
 
-**What is left.** The outages until that proof. To believe only deletions within ten retentions would end them for a far jump, and bring the silent holes back for a replay from further behind. A needless outage is the lesser fault.
+**Test.** `tests/run --bug W300`, `deletions_beyond_a_leap_…`, and `slots_are_heard_again_once_a_deletion_ahead_has_proved_false`.
+
+**What is left.** A node that was down at the leap, or has a new disk, and a shorter leap. To believe only deletions within ten retentions would end those outages, and bring the silent holes back for a replay from further behind. A needless outage is the lesser fault.

@@ -25,6 +25,8 @@ pub enum DiskJob {
     Reached(Slot),
     /// Note that peers have deleted the published blocks of the slots before this one. This needs no sync.
     DeletedBefore(Slot),
+    /// Note that the chain has leapt to this slot, and from now on the deletions before it. This needs no sync.
+    Leapt(Slot),
     /// Note the slot in which this disk began empty, or that it has recovered. This needs no sync.
     Emptied(Option<Slot>),
     /// Note which former validators the next process must admit, and sync that.
@@ -74,6 +76,15 @@ pub struct Admitting {
     pub prolonged: Slots,
 }
 
+/// A leap of the chain over slots that had no blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Leap {
+    /// The slot in which it ended.
+    pub to: Slot,
+    /// The slot after that of the latest earlier block that has been deleted.
+    pub deleted_before: Slot,
+}
+
 /// What the disk has done or found.
 #[derive(Clone, Debug)]
 pub enum DiskNews {
@@ -90,6 +101,8 @@ pub enum DiskNews {
     Reached(Slot),
     /// An earlier process has deleted the published blocks of the slots before this one.
     DeletedBefore(Slot),
+    /// The last [`DiskJob::Leapt`] of an earlier process.
+    Leapt(Leap),
     /// The last [`DiskJob::Emptied`] of an earlier process, if it had a slot.
     Emptied(Slot),
     /// Follows [`Reached`](Self::Reached): the last [`DiskJob::Admitting`] of an earlier process, or the default.

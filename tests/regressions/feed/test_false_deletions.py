@@ -14,9 +14,7 @@ FALSE_SLOT = 1_000_000
 @pytest.mark.bug("W300")
 @pytest.mark.nightly
 @pytest.mark.seconds(70)
-@pytest.mark.parametrize(
-    "clean_from", [pytest.param(30, marks=pytest.mark.open, id="at once"), 280]
-)
+@pytest.mark.parametrize("clean_from", [pytest.param(30, id="at once"), 280])
 def test_a_false_slots_deletion_makes_no_outage(network, trigger, clean_from):
     """All restart in the right slot, and a follower joins. The control's jump is brief."""
     net = network(4, *told(100), "--schedule", 0)

@@ -71,3 +71,23 @@ def test_followers_hear_of_blocks_that_spread_just_before_they_expire(network, t
     certified = [slot for slot, offer in offers.items() if offer.result()]
     require(certified, "no block of the cut is certified")
     assert happens(lambda: all(has_line(lines, it) for it in certified), 15), (certified, lines)
+
+
+@pytest.mark.bug("W433")
+@pytest.mark.seconds(35)
+def test_a_follower_whose_upstream_is_gone_names_what_it_has_missed(network, trigger):
+    """In a public network it still gets live blocks. In the control its upstream stays up."""
+    net = network(4, "--public", *by_clock(100, 100), "--schedule", 0)
+    follower = net.add_follower([net[3]])
+    net.up(nodes=net.nodes)
+    lines = follow(follower)
+    net[0].publish(first := net.next_turn(net[0]), block(2000))
+    until(lambda: has_line(lines, first), 10, "the feed gives no block")
+    if trigger:
+        net[3].stop()
+    time.sleep(4)
+    follower.stop()
+    net[0].publish(missed := net.next_turn(net[0]), block(2000))
+    time.sleep(4)
+    follower.start()
+    assert happens(lambda: has_line(lines, missed), 40)

@@ -48,6 +48,7 @@ impl Custodian {
             }
             DiskNews::Emptied(_) => repairer.attendance.recovery.on_note(),
             DiskNews::DeletedBefore(slot) => repairer.deletions.on_disk = slot,
+            DiskNews::Leapt(leap) => repairer.deletions.leap = Some(leap),
             DiskNews::Looked => self.on_looked(cx),
         }
     }

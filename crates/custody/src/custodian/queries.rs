@@ -75,7 +75,7 @@ impl Custodian {
 
     pub(crate) fn terms(&self, cx: &Env) -> Terms<'_> {
         let (deleted_before, is_in_touch) =
-            (self.repairer.deletions.before(), self.repairer.is_in_touch(cx));
+            (self.repairer.deletions.before(cx), self.repairer.is_in_touch(cx));
         Terms { holdings: &self.holdings, expiry: &self.expiry, deleted_before, is_in_touch }
     }
 

@@ -13,6 +13,8 @@ use crate::catch_up::Gap;
 pub struct Retained {
     /// Peers list every block from this slot on. It goes by their slot where that is ahead of this node's.
     pub oldest: Slot,
+    /// Peers keep the blocks of earlier slots only for their time, and nobody knows exactly which have had that.
+    pub outrun_before: Slot,
     /// Peers have deleted blocks of earlier slots. That is beyond `oldest` only while the chain replays.
     pub deleted_before: Slot,
     /// Like `oldest`, by a slot that a peer is known to be in. A false slot of this node's raises it only while no peer is linked.
@@ -42,18 +44,23 @@ impl Custody {
             let first_live = *calendar.live(slot).start();
             calendar.oldest_for_clients(slot).min(aged).max(deleted.min(first_live))
         };
-        // With no peer to ask, only the chain and the running time show that told slots expire.
-        let is_unheard = !members.follows_clock()
-            && env.live_peers().next().is_none()
-            && !quorum::is_own(members);
-        let unheard = is_unheard
-            .then(|| calendar.oldest_for_clients(own).min(custodian.holdings.aged_slot(now)));
+        // With no peer to ask, only the chain and the running time show that slots expire. By the clock, a validator
+        // works out where its peers are.
+        let is_unheard = env.live_peers().next().is_none() && !quorum::is_own(members);
+        let unheard = match members.follows_clock() {
+            _ if !is_unheard => 0,
+            true if self.config.upstreams.is_empty() => 0,
+            true => Slot::MAX,
+            false => custodian.holdings.aged_slot(now),
+        };
         let archived_from =
             retention.archive.is_on().then(|| retention.archive.oldest_for_clients());
         Retained {
             oldest: oldest_in(view.latest.clamp(own, *members.live_slots().end().max(&own))),
+            outrun_before: calendar.oldest_for_clients(supported),
             deleted_before: deleted,
-            expired_before: oldest_in(own.min(view.latest)).max(unheard.unwrap_or(0)),
+            expired_before: oldest_in(own.min(view.latest))
+                .max(calendar.oldest_for_clients(own).min(unheard)),
             deletable_before: archived_from.into_iter().fold(oldest_in(supported), Slot::min),
             first_live: *calendar.live(supported).start(),
             gap_ended_at: custodian.repairer.last_gap(Gap::Brief),

@@ -169,3 +169,21 @@ fn a_wiped_node_takes_back_the_blocks_that_it_drained_to_a_joiner() {
     assert!(net.hold([0], root));
     assert!(matches!(net.header(0, root), Ok(Some(_))));
 }
+
+#[test]
+#[should_panic = "its owner is ready without it"]
+fn known_issue_a_roll_of_drains_keeps_the_records_of_an_owner_that_is_down() {
+    let mut net = Net::new(5, 0, by_default);
+    let root = supplied(&mut net, [1, 0]);
+    net.run(2);
+    net.stop(0);
+    for node in 1..5 {
+        assert!(drains(&mut net, node));
+        net.wipe(node);
+        net.run(20);
+    }
+    net.wipe(0);
+    net.wait_until_ready(0);
+    assert!(net.hold([1], root));
+    assert!(net.hold([0], root), "its owner is ready without it");
+}

@@ -237,3 +237,34 @@ fn a_follower_accepts_an_unnamed_header_only_from_all_its_upstreams() {
         assert_eq!(follower.custodian().facts(root, &members).header.is_some(), peer == PeerId(1));
     }
 }
+
+#[test]
+fn deletions_beyond_a_leap_that_a_node_has_seen_expire_no_slot_before_it() {
+    let mut net = Net::new(4, 0, only_slots_count);
+    net.advance(1);
+    net.run(5);
+    net.stop(3);
+    net.slot = 1_000_000;
+    (0..3).for_each(|node| net.tell(node, net.slot));
+    net.run(5);
+    net.start(3);
+    net.run(5);
+    let leaps = Vec::from_iter(net.nodes.iter().map(|it| it.disk.leapt_to.is_some()));
+    assert_eq!(leaps, [true, true, true, false]);
+
+    net.slot = 50;
+    for node in 0..4 {
+        net.restart(node);
+        net.input(node, Input::Disk(DiskNews::DeletedBefore(999_000)));
+        if node < 3 {
+            let leap = crate::Leap { to: 500_000, deleted_before: 2 };
+            net.input(node, Input::Disk(DiskNews::Leapt(leap)));
+        }
+    }
+    net.run(10);
+    for (node, deleted_before) in [(0, 2), (3, 999_000)] {
+        let (custody, members) = net.nodes[node].process.as_ref().unwrap();
+        assert_eq!(custody.retained(net.now, members).deleted_before, deleted_before);
+        assert_eq!(custody.is_slot_expired(net.now, members, 40), node == 3);
+    }
+}

@@ -32,6 +32,7 @@ pub struct Disk {
     tombstones: Vec<Root>,
     running_time: Duration,
     reached: Slot,
+    pub leapt_to: Option<Slot>,
     emptied_in: Option<Slot>,
     admitting: Admitting,
     is_draining: bool,
@@ -631,6 +632,7 @@ impl Net {
                 DiskNews::Draining(Ok(is_draining))
             }
             DiskJob::Emptied(slot) => return disk.emptied_in = slot,
+            DiskJob::Leapt(to) => return disk.leapt_to = Some(to),
             DiskJob::Admitting(note) => return disk.admitting = note,
             DiskJob::Reached(slot) => return disk.reached = slot,
             DiskJob::Pins { records, is_all: true } => return disk.pins = records,

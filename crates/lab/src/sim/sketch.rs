@@ -150,7 +150,10 @@ impl Sketch {
                 return Some(DiskNews::Draining(Ok(is_draining)));
             }
             DiskJob::Reached(slot) => files.reached = Some(slot),
-            DiskJob::Emptied(_) | DiskJob::DeletedBefore(_) | DiskJob::Admitting(_) => {}
+            DiskJob::Emptied(_)
+            | DiskJob::Leapt(_)
+            | DiskJob::DeletedBefore(_)
+            | DiskJob::Admitting(_) => {}
             DiskJob::Pins { records, is_all: true } => files.pins = records,
             DiskJob::Pins { records, is_all: false } => {
                 files.pins.extend(records);

@@ -86,6 +86,20 @@ fn an_emptied_disk_says_so_until_it_has_recovered() {
 }
 
 #[test]
+fn the_next_process_learns_of_the_deletions_before_a_leap() {
+    let disk = MemoryDisk::default();
+    let store = open(&disk);
+    store.note_told(5);
+    store.perform(DiskJob::Leapt(9000));
+    [7, 9100].into_iter().for_each(|slot| store.perform(DiskJob::DeletedBefore(slot)));
+    drop(store);
+    let store = open(&disk);
+    let leap = store.heard().leap.unwrap();
+    assert_eq!((leap.to, leap.deleted_before, store.deleted_before()), (9000, 7, 9100));
+    assert_eq!(store.told(), Some(5));
+}
+
+#[test]
 fn the_next_process_learns_which_former_validators_to_admit() {
     let disk = MemoryDisk::default();
     let prolonged = swell_protocol::wire::repair::Slots { start: 3, end: 2000 };

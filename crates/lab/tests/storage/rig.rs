@@ -31,6 +31,7 @@ pub struct Heard {
     pub are_pins_saved: bool,
     pub pins: Vec<(PublicKey, PinRecord)>,
     pub emptied_in: Option<u64>,
+    pub leap: Option<custody::Leap>,
     pub reached: Slot,
     pub admitting: custody::Admitting,
     pub draining: Option<Result<bool, DiskError>>,
@@ -77,6 +78,7 @@ impl Heard {
             }
             DiskNews::Saved(id, outcome) => _ = self.saved.insert(id, outcome),
             DiskNews::Tombstones(roots) => self.tombstones = roots,
+            DiskNews::Leapt(leap) => self.leap = Some(leap),
             DiskNews::DeletedBefore(_) | DiskNews::Archived(_) => {}
             DiskNews::Emptied(slot) => self.emptied_in = Some(slot),
             DiskNews::Admitting(note) => self.admitting = note,

@@ -121,24 +121,43 @@ impl Order {
         let has_begun = self.coverage.covered().is_some() || !self.ready.is_empty();
         if let Some(heard) = heard.filter(|_| has_begun) {
             self.forget_false_slots();
-            self.cover(now, heard);
+            self.cover(now, self.first_listed(now, &heard)..heard.end);
             self.stragglers.on_heard(now, chain.retained);
         }
+    }
+
+    /// Where the heard slots surely begin. On a chain that outruns its slots, peers stop listing a block some time before
+    /// they say that it has expired. After a long absence, only a listed header shows where their lists begin.
+    fn first_listed(&self, now: Instant, heard: &Range<Slot>) -> Slot {
+        let (retained, end) = (self.chain.retained, self.coverage.covered().map_or(0, |it| it.end));
+        if heard.start == 0 || !self.stragglers.was_long_away((now, retained), end, heard.start + 1)
+        {
+            return heard.start;
+        }
+        let first = self.first_known(heard.start.max(end)).unwrap_or(Slot::MAX);
+        first.min(retained.outrun_before).clamp(heard.start, heard.end)
+    }
+
+    /// The first slot, from this one on, of which the order has had a header.
+    fn first_known(&self, slot: Slot) -> Option<Slot> {
+        let later = first_of(slot, [0; 32])..;
+        let next = [
+            self.given.range(later.clone()).next(),
+            self.gaps.range(later.clone()).next(),
+            self.ready.range(later.clone()).next().map(|it| it.0),
+            self.awaited.range(later).next().map(|it| it.0),
+        ];
+        next.into_iter().flatten().map(|it| it.slot).min()
     }
 
     /// Covers all slots before the end of `heard`. Those before its start have expired.
     fn cover(&mut self, now: Instant, heard: Range<Slot>) {
         self.begin();
-        let is_filled = |slot: Slot| {
-            let blocks = first_of(slot, [0; 32])..first_of(slot.saturating_add(1), [0; 32]);
-            let known = self.given.range(blocks.clone()).chain(self.gaps.range(blocks.clone()));
-            let due = self.ready.range(blocks.clone()).map(|it| it.0);
-            let due = due.chain(self.awaited.range(blocks).map(|it| it.0));
-            self.chain.has_one_proposer && known.chain(due).next().is_some()
-        };
+        let is_filled = |slot| self.chain.has_one_proposer && self.first_known(slot) == Some(slot);
         let covered = self.coverage.covered().unwrap_or_default();
-        let doubted =
-            self.stragglers.take((now, self.chain.retained), covered, heard.start, is_filled);
+        let mut stragglers = self.stragglers;
+        let doubted = stragglers.take((now, self.chain.retained), covered, heard.start, is_filled);
+        self.stragglers = stragglers;
         self.coverage.cover(heard);
         doubted.into_iter().for_each(|slots| self.coverage.doubt(slots));
     }
@@ -371,13 +390,7 @@ impl Order {
 
     /// One outage for all unjudged slots up to the next known block, so that a liar's many headers make few entries.
     fn outage_from(&self, first: Slot) -> FeedEntry {
-        let later = first_of(first.saturating_add(1), [0; 32])..;
-        let next = [
-            self.given.range(later.clone()).next(),
-            self.ready.range(later.clone()).next().map(|it| it.0),
-            self.awaited.range(later).next().map(|it| it.0),
-        ];
-        let end = next.into_iter().flatten().map(|it| it.slot).min().unwrap_or(Slot::MAX);
+        let end = self.first_known(first.saturating_add(1)).unwrap_or(Slot::MAX);
         let last = self.unjudged.range(first..end).next_back().map_or(first, |it| *it.0);
         FeedEntry::Outage { first, last }
     }

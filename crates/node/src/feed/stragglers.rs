@@ -13,6 +13,7 @@ use swell_protocol::custody::Retained;
 
 use super::order::HOLD;
 
+#[derive(Clone, Copy)]
 pub struct Stragglers {
     /// Earlier slots have been heard until they expired, or have been reported.
     first: Slot,

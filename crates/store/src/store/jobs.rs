@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use swell_codec::Root;
-use swell_protocol::custody::{DiskJob, DiskNews};
+use swell_protocol::custody::{DiskJob, DiskNews, Leap};
 use swell_protocol::{ClaimKey, DiskError, IndexSet, Save, Time};
 
 use super::Store;
@@ -77,8 +77,12 @@ impl Store {
                 return Some(Queue::Write);
             }
             DiskJob::DeletedBefore(slot) => {
+                locked(&self.hints).slots.on_deleted(slot);
+                return Some(Queue::Write);
+            }
+            DiskJob::Leapt(to) => {
                 let slots = &mut locked(&self.hints).slots;
-                slots.deleted_before = slots.deleted_before.max(slot);
+                slots.leap = Some(Leap { to, deleted_before: slots.deleted_before });
                 return Some(Queue::Write);
             }
             DiskJob::Emptied(slot) => {

@@ -67,7 +67,7 @@ impl Store {
         let slots = &mut locked(&self.hints).slots;
         for key in keys {
             if let ClaimKey::Published(slot, _) = key {
-                slots.deleted_before = slots.deleted_before.max(slot.saturating_add(1));
+                slots.on_deleted(slot.saturating_add(1));
             }
         }
     }
@@ -171,7 +171,9 @@ impl Store {
         let deleted_before = hints.slots.deleted_before.max(found.deleted_before);
         let emptied_in = hints.slots.emptied_in.or(found.emptied_in);
         let told = hints.slots.told.or(found.told);
-        hints.slots = Slots { told, deleted_before, reached, emptied_in, ..found };
+        // A directory that has replaced this process's may lack its deletions.
+        let leap = hints.slots.leap.or(found.leap.filter(|_| hints.slots.deleted_before == 0));
+        hints.slots = Slots { told, deleted_before, reached, emptied_in, leap, ..found };
         hints.unreported_slot = reached;
         drop(hints);
         self.announce(DiskNews::Reached(reached));
@@ -179,6 +181,7 @@ impl Store {
         if let Some(slot) = found.emptied_in {
             self.announce(DiskNews::Emptied(slot));
         }
+        leap.into_iter().for_each(|leap| self.announce(DiskNews::Leapt(leap)));
         if deleted_before > 0 {
             self.announce(DiskNews::DeletedBefore(deleted_before));
         }

@@ -82,6 +82,7 @@ impl World {
         let oldest_in = |slot: Slot| slot.saturating_sub(self.retention).max(self.deleted_before);
         let retained = Retained {
             oldest: oldest_in(own),
+            outrun_before: oldest_in(self.slot),
             deleted_before: self.deleted_before,
             expired_before: oldest_in(self.slot),
             deletable_before: oldest_in(self.slot),

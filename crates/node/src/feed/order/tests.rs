@@ -329,3 +329,20 @@ fn a_validator_outside_the_set_fetches_each_block_at_its_header() {
     rig.headers([9]);
     assert_eq!(rig.order.wanted(rig.now, 9).len(), 1);
 }
+
+#[test]
+fn on_an_outrun_chain_an_outage_lasts_until_the_first_listed_header() {
+    for (back_from, said) in [(10, "outage:0-223"), (200, "outage:0-223"), (1200, "")] {
+        let mut rig = Rig::in_slot(10);
+        (11..=back_from).for_each(|slot| rig.hear(slot));
+        rig.log.complete = rig.order.complete();
+        rig.order = Order::new(rig.now, &rig.log);
+        let mut chain = chain(1400, Standing::InStep);
+        chain.retained =
+            Retained { oldest: 184, expired_before: 184, outrun_before: 1300, ..chain.retained };
+        let lacking = Lacking { blocks: vec![block(224, 1, 1)], ..Lacking::default() };
+        let report = Report { lacking, is_thorough: true, heard: Some(184..1396) };
+        rig.order.on_chain(rig.now, chain, Some(report));
+        assert_eq!(rig.after(AT_ONCE), said);
+    }
+}
