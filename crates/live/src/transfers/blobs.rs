@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use swell_codec::Encoded;
 
-use super::memory::{IDLE, Use};
+use super::memory::{IDLE, LIVE_FOR, Use};
 use super::quota::{ALL_CHUNKS, Headroom, Quota};
 use super::scheduler::{DEADLINE, pace};
 use super::seeder::{Findings, Seeder};
 use super::transfer::Transfer;
-use super::{Env, Transfers};
+use super::{Env, FLOWING, Transfers};
 use crate::catalog::BlobRecord;
 use crate::cx::Cx;
 use crate::label::Label;
@@ -191,9 +191,18 @@ impl Transfers {
         }
     }
 
-    /// The past slots whose blobs are still of use.
+    /// The slots that the chain has left behind while a block with a recipe is on its way. Their blobs stay, or the
+    /// block would begin again as a plain one.
     pub fn outlasting(&self, now: Time, env: &Env) -> Vec<Slot> {
-        self.memory.outlasting(now, env)
+        let first_live = *env.peers.members.live_slots().start();
+        let is_on_its_way = |it: &&Transfer| {
+            it.is_live()
+                && it.has_recipe()
+                && it.age(now) < LIVE_FOR
+                && (it.fetcher().is_some() || it.is_spreading() || now - it.used_at() < FLOWING)
+        };
+        let slots = self.memory.iter().filter(is_on_its_way).map(|it| it.id().slot);
+        slots.filter(|&slot| slot < first_live).collect()
     }
 
     /// The chunks of a blob that are in memory.

@@ -436,23 +436,9 @@ impl Memory {
         }
     }
 
-    /// The slots that the chain has left behind while a block with a recipe is on its way. Their blobs stay, or the
-    /// block would begin again as a plain one.
-    pub fn outlasting(&self, now: Time, env: &Env) -> Vec<Slot> {
-        let first_live = *env.peers.members.live_slots().start();
-        let is_on_its_way = |it: &&Transfer| {
-            it.is_live()
-                && it.has_recipe()
-                && it.age(now) < LIVE_FOR
-                && (it.fetcher().is_some() || it.is_spreading() || now - it.used_at() < FLOWING)
-        };
-        let slots = self.iter().filter(is_on_its_way).map(|it| it.id().slot);
-        slots.filter(|&slot| slot < first_live).collect()
-    }
-
     /// Closes the blobs that are of no more use, and retires the blocks whose epoch is forgotten.
-    pub fn prune(&mut self, cx: &mut Cx, env: &Env) {
-        let (members, outlasting) = (&env.peers.members, self.outlasting(cx.now, env));
+    pub fn prune(&mut self, cx: &mut Cx, outlasting: &[Slot], env: &Env) {
+        let members = &env.peers.members;
         self.entries.remove_where(|transfer| match transfer.label() {
             Label::Block(_) | Label::Root(_) => false,
             Label::Blob(header) => {

@@ -246,7 +246,7 @@ impl Transfers {
 
     /// Closes the blobs that are of no more use, and retires the blocks whose epoch is forgotten.
     pub fn prune(&mut self, cx: &mut Cx, env: &Env) {
-        self.memory.prune(cx, env);
+        self.memory.prune(cx, &self.outlasting(cx.now, env), env);
     }
 }
 

@@ -20,7 +20,7 @@ use super::transfer::Transfer;
 use super::{Env, Transfers};
 use crate::cx::Cx;
 use crate::timing::HOUSEKEEPING;
-use crate::{Incident, Time, seconds};
+use crate::{Incident, Time, scaled, seconds};
 
 /// The load is averaged over about this long.
 const AVERAGING: Duration = Duration::from_secs(15);
@@ -48,7 +48,7 @@ impl Pauses {
     /// Says whether live blocks must make a pause. Only time pays for one, so a block that never comes cannot prolong it.
     fn review(&mut self, now: Time, are_wanted: bool, is_link_free: bool) -> bool {
         let elapsed = (now - std::mem::replace(&mut self.reviewed_at, now)).min(HOUSEKEEPING);
-        let owed = self.owed + elapsed.mul_f64(if are_wanted { PAUSE_SHARE } else { 0.0 });
+        let owed = self.owed + scaled(elapsed, if are_wanted { PAUSE_SHARE } else { 0.0 });
         self.owed = if is_link_free { owed.saturating_sub(elapsed) } else { owed };
         self.is_due =
             are_wanted && self.owed > if self.is_due { Duration::ZERO } else { LEAST_PAUSE };
