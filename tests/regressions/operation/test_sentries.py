@@ -188,6 +188,7 @@ def test_16_mb_are_on_time_when_a_sentrys_link_loses_most_packets(network):
 
 
 @pytest.mark.nightly
+@pytest.mark.quiet
 def test_a_hidden_proposer_is_at_most_a_tenth_slower(network):
     net = network(7, *SLOW_SLOTS, hosts=True)
     for node in net:

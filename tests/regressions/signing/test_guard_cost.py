@@ -10,6 +10,7 @@ from rig.etcd import Etcd
 
 
 @pytest.mark.nightly
+@pytest.mark.quiet
 @pytest.mark.parametrize(("size", "rounds"), [(1000, 100), (1_000_000, 60), (16_000_000, 20)])
 def test_a_healthy_guard_adds_at_most_five_milliseconds(network, size, rounds):
     """Three validators of one network take turns, so that the machine's load strikes all alike."""
