@@ -7,6 +7,7 @@
 **Cause.** It wrote to that folder only while it had no keeper.
 
 **Fix.** It always does. A supply that an upstream has recorded does not need the folder.
+The folder counts no time while the follower is down, so at first it brought back supplies that had long expired, which the test of this fix found. A record is now over once peers say that its slot has had its time.
 
 **Test.** `tests/run --bug K421`.
 

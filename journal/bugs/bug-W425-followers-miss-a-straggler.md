@@ -6,8 +6,9 @@
 
 **Cause.** Such a header is too old for the live path. A follower compares lists every 1.5 s, hop after hop, and by then its upstream had stopped listing the block.
 
-**Fix.** A node that accepts a header in the second half of its retention, though it was present in the slot, sends it to its followers as `Straggler`. They judge it as a validator does, and pass it on.
+**Fix.** A node that accepts a header in the second half of its retention, though it had caught up, sends it to its followers as `Straggler`. They judge it as a validator does, and pass it on.
 At first the message only had them compare lists. One block of three cuts was still missed, since a list's expired headers are not taken.
+The test of this fix also found that an upstream which had restarted since the slot sent none.
 
 **Test.** `tests/run --bug W425`.
 

@@ -33,6 +33,8 @@ pub struct Attendance {
     pub first_slot: Slot,
     /// The first slot in which this process had caught up.
     pub in_step_from: Option<Slot>,
+    /// True while no round is reading lists.
+    pub has_listed: bool,
     pub recovery: Recovery,
     /// The slot in which the last outage has ended.
     returned_in: Slot,
@@ -51,6 +53,7 @@ impl Attendance {
             start: Start::Unknown,
             first_slot: members.slot(),
             in_step_from: None,
+            has_listed: false,
             recovery: Recovery::new(config.has_run),
             returned_in: 0,
             twin_before: 0,

@@ -10,11 +10,11 @@ use crate::catch_up::Attendance;
 use crate::cx::{Cx, PRICE_PER_TICK};
 use crate::links;
 
-/// Passes on a header that has just been accepted, if it is a straggler. One that this node has only missed is none.
+/// Passes on a header that has just been accepted, if it is a straggler. Those that this node reads as it catches up are none.
 pub fn tell_followers(cx: &mut Cx, attendance: &Attendance, header: Header) {
     let calendar = cx.members.calendar();
     if header.slot < calendar.before(cx.members.slot(), calendar.retained() / 2)
-        && attendance.has_run_for(header.slot)
+        && (attendance.has_run_for(header.slot) || attendance.has_listed)
         && !attendance.was_absent(header.slot)
     {
         let linked = cx.links.all.iter().filter(|it| it.is_live && links::is_follower(it.peer));

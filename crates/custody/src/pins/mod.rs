@@ -305,10 +305,12 @@ impl Pins {
         let was_deleted = is_expired
             && !Left::of(term).is_stated()
             && holdings.ledger.tombstones.get(root).is_some();
+        // A follower's own folder counts no time while it is down.
+        let is_from_folder = keeper == cx.members.key() && !Left::of(term).is_stated();
         let is_over = is_expired
             && (Left::of(term).time.is_zero()
                 || holdings.ledger.tombstones.covers(root, end(term.slot))
-                || (was_deleted && end(term.slot) < cx.view.aged));
+                || ((was_deleted || is_from_folder) && end(term.slot) < cx.view.aged));
         if is_covered || is_over || !is_own_record(cx.config, record) {
             return Returned::Settled;
         } else if was_deleted && !cx.view.is_caught_up(cx.members) {

@@ -182,6 +182,7 @@ impl Repairer {
             holdings.ledger.in_slots(slots.clone()).any(|it| it.1.claim.signed().is_some())
                 || headers.candidates.iter().any(|it| slots.contains(&it.header.slot))
         };
+        self.attendance.has_listed = !self.is_listing();
         self.attendance.follow_start(cx, !self.is_listing(), has_headers);
         if cx.live_peers().next().is_some() {
             let is_back = cx.view.is_caught_up(cx.members) && self.is_in_touch(cx);
