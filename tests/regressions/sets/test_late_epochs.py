@@ -49,6 +49,21 @@ def test_a_late_reload_denies_no_certified_block_and_a_later_epoch_is_taken(netw
         assert happens(lambda: all(last_epoch(node) == first for node in net), 10)
 
 
+@pytest.mark.bug("W466")
+@pytest.mark.seconds(10)
+def test_a_reload_within_the_first_slot_denies_no_certified_block(network, trigger):
+    net = network(4, "--told-slots", "--schedule", 0).start()
+    net.advance(5)
+    root = net.wait_ready()[0].publish(5, block(1000))
+    blocks = [(5, root, require(net[0].certificate(root)).json)]
+    for node in net:
+        until(lambda it=node: it.custody(root), 10, "the block has not spread")
+    net.change_roster("--at-slot", 5 if trigger else 6, "--schedule", 1)
+    for node in net:
+        until(lambda it=node: "too late" in it.log() or last_epoch(it), 10, "no reload")
+    assert not list(denials(net.wait_ready()[0], blocks))
+
+
 @pytest.mark.open
 @pytest.mark.bug("W466")
 @pytest.mark.nightly

@@ -88,6 +88,11 @@ impl Custodian {
         self.holdings.ledger.promise()
     }
 
+    /// True if this node has accepted a header of one of these slots.
+    pub fn has_header_in(&self, slots: std::ops::Range<Slot>) -> bool {
+        self.holdings.ledger.in_slots(slots).any(|it| it.1.claim.header().is_some())
+    }
+
     /// The highest slot that this disk has ever reached.
     pub fn reached(&self) -> Slot {
         self.holdings.reached.slot()

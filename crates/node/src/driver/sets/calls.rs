@@ -247,8 +247,8 @@ impl Driver {
     /// put certified blocks out of turn, and would end its leavers' terms early.
     pub fn has_network_passed(&self, first_slot: Slot) -> bool {
         let members = self.swarm().live().members();
-        (members.current_epoch().first_slot() + 1..*members.live_slots().start())
-            .contains(&first_slot)
+        first_slot > members.current_epoch().first_slot()
+            && self.swarm().has_begun_for_good(first_slot)
             && !self.has_set(first_slot)
             && !self.is_slot_a_guess()
             && !self.lacks_set(members.slot())
