@@ -11,4 +11,5 @@
 | **its own clock, or the one that the signer or most upstreams have shown on their links** | built |
 
 The bound of 6 s is that of bulletins. A replay can so keep a follower up to 10 s behind, with the 4 s for which a tip lasts.
+The first build read the wall clock only at the start, as bulletins do. Its test paused a follower's machine for 10 s, and the follower never took a relayed tip again. Tips now read the clock every 3 s.
 A follower whose clock is an hour behind still takes a replay that is an hour old.

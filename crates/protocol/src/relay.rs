@@ -42,6 +42,9 @@ pub const PATIENCE: Duration = Duration::from_secs(2);
 /// A source that has sent a forgery is not listened to for this long.
 const DISTRUST: Duration = Duration::from_secs(10);
 
+/// A reading of the wall clock that differs by less changes nothing, so that the times of tips seldom go back.
+const CLOCK_SLACK: Duration = Duration::from_secs(1);
+
 /// The node that a relay is a part of, at one moment.
 #[derive(Clone, Copy)]
 pub struct Node<'a> {
@@ -62,20 +65,29 @@ impl Node<'_> {
     }
 }
 
-/// This node's wall clock, by which signed statements are dated. It is read once, at the start.
+/// This node's wall clock, by which signed statements are dated. It runs on from its last reading.
 #[derive(Clone, Copy)]
 pub struct WallClock {
-    started_unix_ms: u64,
-    started_at: Time,
+    read_unix_ms: u64,
+    read_at: Time,
 }
 
 impl WallClock {
     pub fn new(config: &Config, now: Time) -> Self {
-        Self { started_unix_ms: config.started_unix_ms, started_at: now }
+        Self { read_unix_ms: config.started_unix_ms, read_at: now }
     }
 
     pub fn unix_ms(self, now: Time) -> u64 {
-        self.started_unix_ms.saturating_add((now - self.started_at).as_millis() as u64)
+        self.read_unix_ms.saturating_add((now - self.read_at).as_millis() as u64)
+    }
+
+    /// Takes a new reading if the clock has been set, or the machine paused. Returns true if so.
+    pub fn correct(&mut self, now: Time, unix_ms: u64) -> bool {
+        let is_off = self.lead_ms(now, unix_ms).unsigned_abs() > CLOCK_SLACK.as_millis();
+        if is_off {
+            *self = Self { read_unix_ms: unix_ms, read_at: now };
+        }
+        is_off
     }
 
     /// How far another clock's time is ahead of this one's.

@@ -14,7 +14,7 @@ use crate::advertise;
 use crate::clock::unix_ms;
 use crate::transport::{Prober, Transport};
 
-/// How often this node's names are looked up again, and the policy for dials is worked out.
+/// How often this node's names are looked up again, the policy for dials is worked out, and tips hear the wall clock.
 const REFRESH: Duration = Duration::from_secs(3);
 
 /// More lookups than this are under way only if name servers hang. Further ones are dropped, and asked for again.
@@ -145,6 +145,7 @@ impl Driver {
             let input = Input::Policy(self.addresses.policy(members, own));
             self.handle(swell_protocol::Input::Addresses(input));
             self.offer_paths();
+            self.handle(swell_protocol::tips::Input::Clock(unix_ms()));
         }
     }
 

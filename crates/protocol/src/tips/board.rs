@@ -62,6 +62,17 @@ impl Board {
         Self { entries: BTreeMap::new(), clock, named }
     }
 
+    pub fn unix_ms(&self, now: Time) -> u64 {
+        self.clock.unix_ms(now)
+    }
+
+    /// Takes a reading of the wall clock. Once that has been set, what others' clocks showed beside it says nothing.
+    pub fn on_clock(&mut self, now: Time, unix_ms: u64) {
+        if self.clock.correct(now, unix_ms) {
+            self.entries.values_mut().for_each(|entry| entry.lead_ms = None);
+        }
+    }
+
     /// True if the tip's time is the present by this node's clock, by its signer's, or by those of most named upstreams.
     fn is_recent(&self, now: Time, tip: &Tip) -> bool {
         let lead_ms = self.clock.lead_ms(now, tip.time_ms);

@@ -44,6 +44,8 @@ pub enum Input {
     Unnamed(Option<Slot>),
     /// The answer to [`Output::Set`]: whether the node now has the set that begins at this slot.
     Taken(Slot, bool),
+    /// The wall clock, in milliseconds. A driver whose clock can be set repeats this every few seconds.
+    Clock(u64),
     /// The node's own chain has told it a slot. Tips then tell none for a time.
     ToldSlot,
     /// The node's own chain has named a proposer. Tips then name none for a time.
@@ -119,7 +121,7 @@ impl Tips {
         let is_trusting = config.trusts_upstreams && !config.upstreams.is_empty();
         Self {
             board: Board::new(&config, now),
-            own: Own::new(&config, now),
+            own: Own::default(),
             past: Past::new(),
             relay: Relay::new(MAX_SIGNERS, Precedence::ByTurns),
             trust: is_trusting.then(|| Trust::new(now)),
@@ -179,6 +181,7 @@ impl Tips {
                 trust.backfill.unnamed = slot;
                 trust.decide(cx, &self.board, self.relay.sources());
             }
+            (Input::Clock(unix_ms), _) => self.board.on_clock(now, unix_ms),
             (Input::ToldSlot, Some(trust)) => trust.slot_told_at = Some(now),
             (Input::ToldProposer, Some(trust)) => trust.proposer_told_at = Some(now),
             _ => {}

@@ -8,11 +8,10 @@ use swell_types::wire::List;
 use swell_types::wire::tips::{
     MAX_SETS, MAX_TURNS, PART_BYTES, PARTS_PER_FETCH, Saying, SetName, Tip, Tips, Turn,
 };
-use swell_types::{Config, Membership, PeerId, Slot, Time};
+use swell_types::{Membership, PeerId, Slot, Time};
 
 use super::board::Board;
 use super::{Cx, Output};
-use crate::relay::WallClock;
 
 /// A tip that has not changed is signed again this often, so that its readers know that the signer lives.
 pub const HEARTBEAT: Duration = Duration::from_secs(1);
@@ -29,8 +28,8 @@ enum Copy {
     Written(SetName, Bytes),
 }
 
+#[derive(Default)]
 pub struct Own {
-    clock: WallClock,
     copies: BTreeMap<Slot, Copy>,
     /// The last tip of each kind, and when that of slots was signed.
     sets: Option<Tip>,
@@ -38,15 +37,6 @@ pub struct Own {
 }
 
 impl Own {
-    pub fn new(config: &Config, now: Time) -> Self {
-        Self {
-            clock: WallClock::new(config, now),
-            copies: BTreeMap::new(),
-            sets: None,
-            slots: None,
-        }
-    }
-
     /// Has the driver write out the newest sets, one at a time. The copies stay when the last child goes, or a child could
     /// have them written again and again.
     pub fn describe(&mut self, cx: &mut Cx) {
@@ -78,7 +68,7 @@ impl Own {
         if let Some((_, at)) = self.slots.as_ref().filter(|it| cx.now - it.1 < SIGNING_GAP) {
             return *at + SIGNING_GAP;
         }
-        let time_ms = self.clock.unix_ms(cx.now);
+        let time_ms = board.unix_ms(cx.now);
         let sign = |saying| Tip::sign(&cx.config.chain, &cx.config.key, time_ms, saying);
         let saying = Saying::Sets { sets: List(self.written().map(|it| *it.0).collect()) };
         if !self.is_describing() && self.sets.as_ref().is_none_or(|it| it.saying != saying) {

@@ -509,3 +509,23 @@ fn sets_that_no_tip_names_are_fetched_on_the_word_of_most_upstreams() {
     net.run(ms(20_000));
     assert!((1..=count).all(|it| net.follower().has_epoch(2 * it)) && !net.follower().has_epoch(3));
 }
+
+/// One of two upstreams is down, and the follower's clock or the validators' are 30 s ahead until they are set right.
+#[test]
+fn relayed_tips_count_again_once_a_wrong_clock_has_been_corrected() {
+    for wrong in [&[FOLLOWER][..], &[0, 3]] {
+        let mut net = Net::new(4, 4);
+        net.follow(FOLLOWER, &[1, 2], true);
+        net.kill(1);
+        for (slot, lead_ms) in [(5, 30_000), (6, 0)] {
+            for number in wrong {
+                let Node { tips, members, .. } = net.nodes.get_mut(number).unwrap();
+                let unix_ms = (net.now - START).as_millis() as u64 + lead_ms;
+                tips.handle(net.now, members, Input::Clock(unix_ms));
+            }
+            net.advance([0, 2, 3], slot);
+            net.run(ms(5000));
+            assert_eq!(net.follower().slot() == slot, lead_ms == 0);
+        }
+    }
+}
