@@ -6,7 +6,7 @@
 
 **Cause.** A reload compared an epoch only with other sets, and not with what the network had gone by.
 
-**Fix.** While a quorum goes by the earlier set, a reload refuses a new epoch that begins before the live slots, or one of whose slots has a block. The first fix lacked the second condition, and its test found the bug again in a reload one slot late. A node that alone is late has no such quorum, and takes it. A chain's own late set is still taken, since the chain decides.
+**Fix.** While a quorum goes by the earlier set, a reload refuses a new epoch that begins before the live slots, or one of whose slots has a block. The first fix lacked the second condition, and its test found the bug again in a reload one slot late. A node that alone is late is outvoted, and takes it. One that has such a block and hears no quorum repeats the reload until it knows: at first it took the epoch, and so tipped the others. A chain's own late set is still taken, since the chain decides.
 
 A start still takes such an epoch. Its disk looks the same whether it alone has missed the epoch or all have. Validators could record the slots whose set a quorum has named, as archives do. But if the others had since restarted with the epoch, that record would keep this node from ever starting. It was not built.
 

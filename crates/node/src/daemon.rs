@@ -39,7 +39,7 @@ const DRAIN: (Duration, Duration) = (Duration::from_secs(6), Duration::from_mill
 /// is a crash like any other, which loses nothing that was confirmed.
 const LAST_MOMENT: (Duration, Duration) = (Duration::from_secs(7), Duration::from_millis(500));
 
-/// A reload that has met a stalled disk is repeated after this long, since nobody else would.
+/// A reload that has met a stalled disk, or needs peers, is repeated after this long, since nobody else would.
 const RELOAD_AGAIN: Duration = Duration::from_secs(1);
 
 /// How often readiness is looked at, for the log.
@@ -146,11 +146,11 @@ pub fn run(
         let servers = monitor.into_iter().chain([api]);
         let serving: JoinSet<_> = servers.map(|server| server.serve(node.clone())).collect();
         let reloads = async {
-            let (mut in_use, mut was_stalled) = (config.clone(), false);
+            let (mut in_use, mut is_pending) = (config.clone(), false);
             loop {
                 tokio::select! {
                     _ = hangup.recv() => {}
-                    () = sleep(RELOAD_AGAIN), if was_stalled => {}
+                    () = sleep(RELOAD_AGAIN), if is_pending => {}
                 }
                 let file = reread().unwrap_or_else(|error| {
                     tracing::error!(%error, "the config cannot be read, and the old one stays");
@@ -168,9 +168,10 @@ pub fn run(
                     tracing::error!(%error, "the secrets were not read again");
                 }
                 let outcome = reload(&node, &config.roster).await;
-                was_stalled = outcome.as_ref().is_err_and(|error| {
+                is_pending = outcome.as_ref().is_err_and(|error| {
                     tracing::error!(error = error.as_ref(), "the roster was not reloaded");
                     matches!(error.downcast_ref(), Some(Error::DiskStalled))
+                        || error.is::<epochs::MayBeLate>()
                 });
             }
         };

@@ -1,5 +1,6 @@
 """A roster whose new epoch has begun before any operator has installed it."""
 
+import contextlib
 import time
 
 import pytest
@@ -62,6 +63,33 @@ def test_a_reload_within_the_first_slot_denies_no_certified_block(network, trigg
     for node in net:
         until(lambda it=node: "too late" in it.log() or last_epoch(it), 10, "no reload")
     assert not list(denials(net.wait_ready()[0], blocks))
+
+
+@pytest.mark.bug("W466")
+@pytest.mark.seconds(20)
+@pytest.mark.parametrize("late", [2, 4], ids=["its side", "all"])
+def test_a_reload_in_a_partition_waits_for_the_peers(network, late):
+    """The epoch is taken if the other side has it, and refused if not."""
+    net = network(4, "--told-slots", "--schedule", 0).start()
+    net.advance(1)
+    net.wait_ready()
+    run(net.build, "roster", "change", net.roster.path, "--at-slot", 2, "--schedule", 0)
+    for node in net[late:]:
+        node.reload()
+        until(lambda it=node: last_epoch(it), 10, "no reload")
+    with net.links.partition(net[:2], net[2:]) if late == 2 else contextlib.nullcontext():
+        net.advance(2)
+        root = net[0].offer(2, block(1000))
+        has_block = root and happens(lambda: net[1].custody(root.root), 5)
+        with net.links.partition(net[:2], net[2:]) if late == 4 else contextlib.nullcontext():
+            until(lambda: not net[1].is_ready(), 30, "the node has not noticed the partition")
+            net[1].reload()
+            until(lambda: "tries again" in net[1].log() or last_epoch(net[1]), 10, "no reload")
+    if late == 2:
+        assert happens(lambda: last_epoch(net[1]), 30)
+    else:
+        require(has_block, "the block has not spread")
+        assert happens(lambda: "too late" in net[1].log(), 30) and not last_epoch(net[1])
 
 
 @pytest.mark.open

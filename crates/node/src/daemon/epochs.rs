@@ -20,6 +20,14 @@ const MAX_READ_SETS: usize = 32;
 /// How long peers get to say that a set has been withdrawn, and how often the start looks.
 const PEERS_WORD: (Duration, Duration) = (Duration::from_secs(3), Duration::from_millis(20));
 
+/// Only a quorum can say whether this node alone is late for an epoch, so the reload is repeated.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the epoch of slot {0} has begun, and this node has blocks of its slots by the one before it; it tries again until \
+     it hears enough peers to know whether they have that epoch"
+)]
+pub struct MayBeLate(Slot);
+
 /// Starts the node. If its disk has a set that peers have withdrawn, it starts again without that one, before
 /// any client has told it anything. If they say so only later, its status asks for a restart.
 pub async fn start(mut builder: Builder, config: &ConfigFile) -> Result<Node, StartError> {
@@ -93,7 +101,7 @@ pub async fn of_use(
 /// Refuses a set that the node would refuse even if it had room, and one that the whole network is late for.
 pub async fn check_fit(node: &Node, set: ValidatorSet) -> Result<(), Box<dyn Error>> {
     let slot = set.first_slot;
-    if node.ask(move |driver| driver.has_network_passed(slot)).await? {
+    if node.ask(move |driver| driver.has_network_passed(slot)).await?.ok_or(MayBeLate(slot))? {
         return Err(format!(
             "the epoch of slot {slot} comes too late, since the network has gone on by the one before it; \
              take it out of the roster before any node restarts, and add it with a later first slot"

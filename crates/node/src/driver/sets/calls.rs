@@ -243,16 +243,21 @@ impl Driver {
         Ok(())
     }
 
-    /// True if the network has gone past this slot, and still goes by an earlier set. A set that began there would
-    /// put certified blocks out of turn, and would end its leavers' terms early.
-    pub fn has_network_passed(&self, first_slot: Slot) -> bool {
-        let members = self.swarm().live().members();
-        first_slot > members.current_epoch().first_slot()
-            && self.swarm().has_begun_for_good(first_slot)
+    /// Whether the network has gone past this slot by an earlier set. A set that began there would put certified blocks
+    /// out of turn, and would end its leavers' terms early. There is no answer while too few peers are heard to say.
+    pub fn has_network_passed(&self, first_slot: Slot) -> Option<bool> {
+        let (swarm, members) = (self.swarm(), self.swarm().live().members());
+        let is_in_step = first_slot > members.current_epoch().first_slot()
             && !self.has_set(first_slot)
             && !self.is_slot_a_guess()
             && !self.lacks_set(members.slot())
-            && self.swarm().is_sure_of_set()
+            && swarm.is_caught_up();
+        let has_block = swarm.has_header_from(first_slot);
+        match (is_in_step, swarm.is_sure_of_set()) {
+            (false, _) => Some(false),
+            (true, true) => Some(has_block || first_slot < *members.live_slots().start()),
+            (true, false) => (!has_block).then_some(false),
+        }
     }
 
     /// True if a set that begins at this slot was taken before.
