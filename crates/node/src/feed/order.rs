@@ -32,7 +32,7 @@ const FETCHED_ROOTS_PER_SLOT: usize = 2;
 #[derive(Clone, Copy)]
 struct Awaited {
     since: Instant,
-    /// True if the block's time passed while the node was away, or outside the set.
+    /// True if the block's time passed while the node was away.
     is_missed: bool,
 }
 
@@ -202,7 +202,6 @@ impl Order {
                 self.chain.standing == Standing::Refilling && block.slot < self.chain.first_live;
             // Peers' lists end before the live slots, whose headers may follow.
             let is_missed = is_missed
-                || self.chain.is_outside
                 || self.returned.is_some_and(|(at, slot)| now < at + HOLD && block.slot < slot);
             self.awaited.insert(block, Awaited { since: now, is_missed });
             self.on_known(block);
@@ -268,7 +267,9 @@ impl Order {
         }
         let retained = first_of(self.chain.retained.oldest, [0; 32])..;
         let is_needed = |block: &&BlockId| self.rivals(**block).count() < FETCHED_ROOTS_PER_SLOT;
-        let missed = self.awaited.range(retained.clone()).filter(|it| it.1.is_missed);
+        // No lane brings a block to a node outside the set. Such blocks are not missed, or each new one would count as catching up.
+        let missed = self.awaited.range(retained.clone());
+        let missed = missed.filter(|it| it.1.is_missed || self.chain.is_outside);
         let missed = missed.map(|it| it.0).filter(is_needed).take(most);
         let gaps = self.gaps.range(retained).filter(is_needed).take(most);
         let blocks = BTreeSet::from_iter(missed.chain(gaps));

@@ -331,6 +331,15 @@ fn a_validator_outside_the_set_fetches_each_block_at_its_header() {
 }
 
 #[test]
+fn a_block_that_never_comes_holds_up_no_feed_outside_the_set() {
+    let mut rig = Rig::in_slot(10);
+    rig.order.chain.is_outside = true;
+    rig.headers([9, 10]);
+    rig.ready([10]);
+    assert_eq!(rig.after(HOLD), "gap:9 10");
+}
+
+#[test]
 fn on_an_outrun_chain_an_outage_lasts_until_the_first_listed_header() {
     for (back_from, said) in [(10, "outage:0-223"), (200, "outage:0-223"), (1200, "")] {
         let mut rig = Rig::in_slot(10);
