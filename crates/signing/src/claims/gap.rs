@@ -12,7 +12,7 @@
 //! **Before the judgement** a vote is marked as unchecked, and not held back. A claimant that has no sign of another disk of
 //! its own key counts it, so neither a launch nor a restart waits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use swell_types::wire::claims::{GapRecord, Unchecked};
 use swell_types::wire::grants::{Offer, ProcessId, Rival, Terms};
@@ -34,6 +34,9 @@ pub(crate) struct Gap {
     /// Each peer's latest grant, and those that have been judged. A peer repeats one until it hears that this process has won.
     offers: BTreeMap<PeerId, Offer>,
     judged: BTreeMap<PeerId, Offer>,
+    /// The other disk's process that each peer has last named, and those that were named before the last judgement.
+    named: BTreeMap<PeerId, ProcessId>,
+    accounted: BTreeSet<ProcessId>,
     /// True if the disk had never voted when this process started.
     began_new: bool,
     /// True once anything has suggested that another disk has had this key.
@@ -80,6 +83,8 @@ pub(crate) struct Facts {
     /// True if the disk is new, and peers have seen blocks.
     pub is_late: bool,
     pub has_met_twin: bool,
+    /// True if an honest peer is among the [witnesses of a new holder](Gap::witnesses_of_new_holder).
+    pub has_had_new_holder: bool,
     /// The last slot in which a claim can have been made so far, once this node's slot can be trusted.
     pub last_claimed_in: Option<Slot>,
 }
@@ -145,9 +150,22 @@ impl Gap {
             Rival::Lease => LastHolder::MayRun,
             _ => LastHolder::Ended,
         };
+        let process = match terms {
+            Terms::Held { process, .. } => Some(process),
+            Terms::Granted { offer } => offer.predecessor.map(|it| it.process),
+            _ => None,
+        };
+        self.named.extend(process.filter(|&it| !is_own(it)).map(|it| (peer, it)));
         self.may_follow_other |= is_other;
         let report = self.reports.entry(peer).or_insert(holder);
         *report = holder.max(*report);
+    }
+
+    /// The peers that have named a new holder since the last judgement. With a shared guard, a twin can have the key for less
+    /// time than this process's grants last.
+    pub fn witnesses_of_new_holder(&self) -> impl Iterator<Item = PeerId> {
+        let named = self.named.iter().filter(|_| self.phase == Phase::WithKey);
+        named.filter(|it| !self.accounted.contains(it.1)).map(|it| *it.0)
     }
 
     /// True if at least half of the reports say so much. One liar among three thus opens no gap.
@@ -168,6 +186,10 @@ impl Gap {
                 (self.phase, self.may_follow_other) = (Phase::WithoutKey, true);
                 self.judged.append(&mut self.offers);
                 self.reports.clear();
+            }
+            Phase::WithKey if facts.has_had_new_holder => {
+                self.open();
+                self.judge(facts);
             }
             Phase::WithKey => {}
             _ if !facts.has_evidence => {}
@@ -199,6 +221,7 @@ impl Gap {
             self.extent = Extent::None;
         }
         self.has_rival_host |= facts.has_met_twin || self.is_reported(LastHolder::MayRun);
+        self.accounted = self.named.values().copied().collect();
         self.phase = Phase::WithKey;
     }
 

@@ -30,6 +30,8 @@ pub(crate) struct Refill {
     questions: BTreeMap<(PeerId, PublicKey), Question>,
     /// The end of what is left of the gap, for each key.
     left: BTreeMap<PublicKey, Option<Slot>>,
+    /// The end of the gap at the last review. Copies are of no use once the gap has grown.
+    ends: Option<Slot>,
     began_at: Option<Time>,
     /// True once no linked peer owes a first answer that is needed.
     has_heard_links: bool,
@@ -74,6 +76,10 @@ impl Refill {
         if small.is_empty() {
             return ends;
         }
+        if ends > self.ends {
+            *self = Self::default();
+        }
+        self.ends = ends;
         self.began_at.get_or_insert(cx.now);
         self.left.clear();
         for epoch in small {

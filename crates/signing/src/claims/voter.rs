@@ -113,6 +113,11 @@ impl Voter {
         self.gap.shorten(self.refill.review(cx, ends, exempt));
     }
 
+    /// True if the disk is known to lack marks of slots that can still be signed.
+    pub fn has_live_gap(&self, members: &Membership) -> bool {
+        self.gap.is_open() || (self.gap.is_closed() && !is_past(self.gap.end(), members))
+    }
+
     /// True for the moment in which the first copies come.
     pub fn is_refilling(&self, now: Time) -> bool {
         self.refill.is_under_way(now)

@@ -246,7 +246,7 @@ impl Inquiry {
     }
 
     /// The witnesses' slots count, since this node's clock or chain may have been behind.
-    fn latest_start(&self, members: &Membership) -> Slot {
+    pub fn latest_start(&self, members: &Membership) -> Slot {
         let counted = self.answers.values().filter(|answer| answer.counts(members));
         if !members.follows_clock() {
             return counted.map(|answer| answer.slots[0]).fold(members.slot(), Slot::max);

@@ -228,7 +228,7 @@ impl Signer {
             let voter = &self.witness.grantor.voter;
             let is_guarded = self.config.guard_mode.id().is_some();
             let is_refilling = voter.is_refilling(now)
-                || (is_guarded && voter.gap.is_open() && !self.has_evidence(now));
+                || (is_guarded && voter.has_live_gap(members) && !self.has_evidence(now));
             let cause = cause.or_else(|| self.hindrance_by_claims(now, members));
             let cause = cause.or(is_refilling.then_some(Hindrance::Asking))?;
             let is_clear = cause == Hindrance::GuardUnreachable || self.hears_quorum(now, members);

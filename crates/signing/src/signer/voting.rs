@@ -9,7 +9,7 @@ use crate::claims::gap::Facts;
 use crate::claims::last_claimed_in;
 use crate::grants::lineage::Disk;
 use crate::grants::voters::Voters;
-use crate::slots::is_false;
+use crate::slots::{is_false, is_guessed};
 
 impl Signer {
     /// A peer has said who had this node's key last.
@@ -27,16 +27,25 @@ impl Signer {
         let is_late = is_new && self.start.is_disk_stale();
         let has_no_past = matches!(claimant.lineage.disk, Disk::Empty | Disk::Copy(_));
         let released = claimant.past.released.0.first().filter(|_| has_no_past);
-        let start = inquiry.start().filter(|_| !standing.is_behind && !standing.is_clock_ahead);
+        // A spare that is chosen knows of its gap already, and may reach too few peers to end its inquiry soon.
+        let is_early = self.is_chosen()
+            && self.witness.grantor.voter.gap.is_open()
+            && inquiry.has_answers()
+            && !is_guessed(members);
+        let start = inquiry.start().or_else(|| is_early.then(|| inquiry.latest_start(members)));
+        let start = start.filter(|_| !standing.is_behind && !standing.is_clock_ahead);
+        let witnesses = Vec::from_iter(self.witness.grantor.voter.gap.witnesses_of_new_holder());
         let facts = Facts {
             has_key: self.is_chosen()
                 || (claimant.intent() != Intent::None && self.grants.suffice(now, members)),
-            has_evidence: inquiry.is_over(),
+            has_evidence: inquiry.is_over() || is_early,
             // In a large set, the peers that have granted the key before are rarely among those that answer.
             is_other_disk_proven: released.is_some_and(|&it| !claimant.is_own(it))
                 || (is_new && !self.own.is_empty())
                 || (is_late && quorum::is_large(members.current_epoch())),
             is_late,
+            has_had_new_holder: !witnesses.is_empty()
+                && quorum::Weight::of(members.current_epoch(), witnesses).includes_honest(),
             has_met_twin: claimant.twin == TwinMark::Met,
             last_claimed_in: start.map(|it| last_claimed_in(now, it, members)),
         };

@@ -228,3 +228,27 @@ fn one_liar_opens_no_gap_at_a_launch_or_a_restart() {
         assert!(net.signs(slot), "{slot}");
     }
 }
+
+/// With a shared guard, a twin can take the key and die while this process's grants still last.
+#[test]
+fn a_voter_that_keeps_its_grants_opens_a_gap_once_honest_peers_name_a_new_holder() {
+    use wire::grants::{Offer, Predecessor, Rival, Terms};
+    for (witnesses, signs) in [(vec![0], true), (vec![0, 3], false)] {
+        let mut net = launched(4, false);
+        net.isolate(1);
+        let (guess, rival) = (Default::default(), Rival::Stopped);
+        let twin = Predecessor { process: [7; 8], left_in: 10, guess, is_elsewhere: false, rival };
+        let offer = Offer { predecessor: Some(twin), ..Offer::default() };
+        for &peer in &witnesses {
+            net.cut(2, peer);
+            net.link(2, [peer]);
+            let terms = Signing::Terms { terms: Terms::Granted { offer } };
+            net.report(2, Report::Message(PeerId(peer as u32), Box::new(terms.into())));
+        }
+        net.run(2.0);
+        net.begin(12);
+        net.run(2.0);
+        assert_eq!(net.signs(12), signs);
+        assert!(net.first_signed(4).is_some());
+    }
+}
