@@ -7,7 +7,7 @@ import pytest
 
 from regressions.chains import ROUNDS, fill, listed, paced, stop_cleanly
 from regressions.steps import by_clock, certify_one, drains, ready, replace_disk, restart, walk
-from rig import Fault, block, require
+from rig import Fault, block, happens, require
 
 pytestmark = [pytest.mark.nightly, pytest.mark.seconds(90)]
 
@@ -155,3 +155,17 @@ def test_a_chain_with_rounds_and_no_block_yet_begins(network, format_4, swell, t
         if net[slot % 3].insist(slot, block(), 1):
             return
     pytest.fail("nobody signs a round")
+
+
+@pytest.mark.open
+@pytest.mark.bug("C400")
+def test_the_last_to_stop_under_format_5_waits_for_no_grants(network, format_5, swell, trigger):
+    """The nodes stop one after another. In the control they run this build throughout."""
+    net = network(4, "--told-slots", schedule=[0], build=format_5 if trigger else swell).up()
+    net.advance(5)
+    require(net[0].insist(5, block(), 20))
+    time.sleep(3)
+    for node in net:
+        node.stop()
+    net.start(build=swell).advance(6)
+    assert happens(lambda: all(node.is_ready() for node in net), 12)

@@ -199,3 +199,15 @@ fn known_issue_voters_that_all_forget_their_marks_at_once_free_no_slot() {
     net.run(30.0);
     assert!(!net.signs(10), "it would sign again");
 }
+
+/// Half of those with addresses are a sixth of the validators.
+#[test]
+#[should_panic(expected = "the key stops")]
+fn known_issue_a_large_sets_key_signs_with_the_votes_of_peers_behind_nat() {
+    let mut net = Net { reachable: |it| it < 22, ..Net::with(132, 44, true) };
+    net.link(0, 44..132);
+    net.run(10.0);
+    net.begin(20);
+    net.run(2.0);
+    assert!(net.signs(20), "the key stops");
+}
