@@ -14,5 +14,5 @@ A serial number in the file and the mark would not do. A slot is claimed before 
 
 **Cost.** One more file, and one unsynced write with each of the guard's, which takes under 0.1 ms. If the file was touched, or a power cut lost the stamp, a crash that also takes the data directory costs two slots.
 
-**Snapshots.** A block-level snapshot of the guard's volume brings the stamp back with the file. So the file also draws a new name at each start on a used data directory, which inherits its marks without it. A snapshot of a stopped node is then outdated by the next start: `test_a_restored_guard_volume_inherits_no_mark`.
+**Snapshots.** A block-level snapshot of the guard's volume brings the stamp back with the file. So the file also draws a new name at each start after a clean stop. A new name at every start cost the told slot of a node that crashed twice and then lost its directory, since voters learn of a name only with a claim. A snapshot of a stopped node is then outdated by the next start: `test_a_restored_guard_volume_inherits_no_mark`.
 A snapshot of a running or crashed node still has the name. Nothing on the host then differs from a process that never signed.

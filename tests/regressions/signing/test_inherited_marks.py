@@ -92,3 +92,19 @@ def test_a_holder_that_stands_by_frees_no_slot_that_it_signed_far_ahead(network,
     time.sleep(3)
     net.advance(slot)
     assert not spare.insist(slot, block(), 5)
+
+
+@pytest.mark.bug("C402")
+def test_a_restart_before_a_wipe_keeps_the_told_slot(network, trigger):
+    """The node crashes, is restarted, and crashes again before its chain has told it the slot."""
+    net = begin(network(4, *TOLD), slot=4)
+    net.advance(5)
+    time.sleep(1)
+    net[0].kill()
+    if trigger:
+        net[0].start()
+        time.sleep(2)
+        net[0].kill()
+    net[0].disk.wipe()
+    net[0].start().advance(5)
+    assert net[0].insist(5, block(), 25)

@@ -6,7 +6,7 @@ import pytest
 
 from regressions.signing.twins import begin, signs_soon, start_spare, wait_standby
 from regressions.steps import crowd
-from rig import block, happens, require, until
+from rig import block, happens, in_parallel, require, until
 
 
 def add_spare(node, advertises):
@@ -119,3 +119,23 @@ def test_a_spare_that_was_left_draining_does_not_stop_its_key(network, trigger, 
     assert ("draining" in spare.swell("doctor").stdout) == trigger
     node.restart()
     assert signs_soon(node if trigger else spare, 30)
+
+
+@pytest.mark.open
+@pytest.mark.nightly
+@pytest.mark.bug("C403")
+def test_every_key_signs_after_all_active_nodes_restart_at_once(network, trigger):
+    """Each key has a spare that advertises. The control restarts one node after another."""
+    net = crowd(network, 4, "--slot-ms", 1000, "--proposers-per-slot", "all").up()
+    pairs = [(node, add_spare(node, advertises=True)) for node in net]
+    time.sleep(3)
+    if trigger:
+        in_parallel(lambda node: node.restart(), net)
+    for node, spare in [] if trigger else pairs:
+        require(restart_by_the_manual(node, spare), f"{node} or its spare is not ready")
+    time.sleep(10)
+
+    def signs(pair):
+        return happens(lambda: any(it.offer(net.slot(), block(2000)) for it in pair), 50, 0.5)
+
+    assert all(in_parallel(signs, pairs))

@@ -144,7 +144,7 @@ impl Builder {
         let guards = self.guards.open((&config, &network), files, disk.store(), mailer.clone());
         let guards = Arc::new(guards?);
         config.guard_mode = guards.mode();
-        config.second_guard = guards.files.second_name(disk.store(), config.has_run);
+        config.second_guard = guards.files.second_name(disk.store(), follows_stop(&restored));
         if config.upstreams.is_empty() {
             check_place(&config, epochs);
         }
@@ -230,6 +230,16 @@ fn signed_slots(news: &[Input]) -> BTreeSet<Slot> {
 fn is_outdated(news: &[Input], config: &Config) -> bool {
     news.iter().any(|input| {
         matches!(input, Input::Grants(GrantNews::Read(Some(file))) if file.is_outdated(config))
+    })
+}
+
+/// True if the disk's last process has written that it stops.
+fn follows_stop(news: &[Input]) -> bool {
+    news.iter().any(|input| match input {
+        Input::Grants(GrantNews::Read(Some(file))) => {
+            file.processes.0.first().is_some_and(|it| it.directory.is_none())
+        }
+        _ => false,
     })
 }
 

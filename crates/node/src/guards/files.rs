@@ -180,14 +180,15 @@ impl GuardFiles {
             || self.earlier().any(|it| it.is_used(slot))
     }
 
-    /// The name by which voters are to know the second file. A data directory that `has_run` inherits its marks by itself, so
-    /// its process takes a new name. A snapshot of the file's volume from before this start then inherits none of them.
+    /// The name by which voters are to know the second file. A process that `follows_stop` takes a new name, so that a
+    /// snapshot of the stopped node's volume inherits none of its marks. After a crash the name stays, since voters learn of a
+    /// new one only with the next claim.
     ///
     /// A directory that inherits marks by that name passes them on to its copies, which lack the second file. So it first takes
     /// in that file's slots. This must follow [`brief`](Self::brief), which needs the directory's own age.
-    pub fn second_name(&self, store: &Store, has_run: bool) -> Option<Place> {
+    pub fn second_name(&self, store: &Store, follows_stop: bool) -> Option<Place> {
         let second = self.second.as_ref()?;
-        if second.share_with(store.guard()).is_err() || has_run {
+        if second.share_with(store.guard()).is_err() || follows_stop {
             second.forget_name();
         }
         second.name()

@@ -155,11 +155,13 @@ impl Voters {
                 || 100 * counted().count() >= PERCENT_BY_NUMBER * (others().count() + 1))
     }
 
-    /// True if this peer is no majority, and the others are more than blocks must flow without: over 30% of the validators,
-    /// both by number and by stake.
+    /// True if this peer is no majority, and the others that the key can link to are more than blocks must flow without:
+    /// over 30% of the validators, both by number and by stake.
     pub fn is_too_few(&self, peer: PeerId) -> bool {
         let all = || quorum::validators(&self.epoch);
-        let absent = || all().filter(|&it| Some(it) != self.owner && it != peer);
+        let is_owner_hidden = self.owner.is_some_and(|it| self.is_hidden(it));
+        let can_link = |it: PeerId| !(is_owner_hidden && self.is_hidden(it));
+        let absent = || all().filter(|&it| Some(it) != self.owner && it != peer && can_link(it));
         let stake = |peer| u128::from(self.epoch.stake(peer));
         let is_many = |part: u128, whole: u128| 100 * part > PERCENT_OFFLINE * whole;
         !self.is_majority(|it| it == peer)

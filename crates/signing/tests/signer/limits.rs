@@ -211,3 +211,19 @@ fn known_issue_a_large_sets_key_signs_with_the_votes_of_peers_behind_nat() {
     net.run(2.0);
     assert!(net.signs(20), "the key stops");
 }
+
+#[test]
+fn a_first_host_behind_nat_signs_while_one_of_two_peers_with_addresses_is_down() {
+    for size in [4, 6] {
+        let mut net = Net::new(size);
+        net.change_set(|all| {
+            let hidden = all.iter_mut().enumerate().filter(|it| !(1..3).contains(&it.0));
+            hidden.for_each(|it| it.1.address = None)
+        });
+        net.link(1, (3..size).chain([0]));
+        net.run(30.0);
+        net.begin(20);
+        net.run(1.0);
+        assert!(net.signs(20), "{size}");
+    }
+}
