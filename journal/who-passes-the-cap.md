@@ -25,6 +25,8 @@ A loaded proposer uses every spare byte for upkeep, so 23 of 105 ended within 1%
 | open the harness's window later | the operator's counters would still show it |
 | more slack for every block | a calm proposer would lose the bytes too, and a restarted one its dials |
 
+Among 1,000 on 250 machines, none of 200 proposers then passed the cap, and the most was 2.385 blocks (13035aff, one run).
+
 A longer stall, or a train in the lead, can still pass the cap. The one proposer at 2.59 times its block may have been such a case.
 
 ## A restarted proposer

@@ -2,7 +2,7 @@
 //!
 //! Every value of every label is there from the start, so that the first event counts as an increase.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use prometheus::core::Collector;
@@ -45,8 +45,8 @@ pub struct Metrics {
     dispersed: BTreeSet<BlockId>,
     /// The same for those that have been counted as published.
     published: BTreeSet<BlockId>,
-    /// Those of the last [`DISPERSAL`] that can have a certificate, each with the time of its publish.
-    recent: VecDeque<(Instant, BlockId)>,
+    /// Those of the last [`DISPERSAL`] that await a certificate, each with the time of its publish.
+    recent: BTreeMap<BlockId, Instant>,
 }
 
 impl Metrics {
@@ -62,7 +62,7 @@ impl Metrics {
             awaited: BTreeSet::new(),
             dispersed: BTreeSet::new(),
             published: BTreeSet::new(),
-            recent: VecDeque::new(),
+            recent: BTreeMap::new(),
         }
     }
 
@@ -71,18 +71,15 @@ impl Metrics {
         if remember(&mut self.published, block) {
             self.blocks.with_label_values(&["published"]).inc();
             if epoch.find(&block.proposer).is_none_or(|me| Certificate::is_obtainable(epoch, me)) {
-                self.recent.push_back((now, block));
+                self.recent.insert(block, now);
             }
         }
     }
 
     /// Counts the blocks whose certificates are overdue.
     pub fn sweep(&mut self, now: Instant) {
-        while let Some((_, block)) = self.recent.pop_front_if(|(at, _)| now - *at >= DISPERSAL) {
-            if !self.dispersed.contains(&block) {
-                self.blocks.with_label_values(&["undispersed"]).inc();
-            }
-        }
+        let overdue = self.recent.extract_if(.., |_, at| now - *at >= DISPERSAL).count();
+        self.blocks.with_label_values(&["undispersed"]).inc_by(overdue as u64);
     }
 
     /// Counts something that happened during `slot`. A validator of other sets only `is_outside` a slot.
@@ -107,7 +104,10 @@ impl Metrics {
             }
             News::Invalid(_) | News::Verdict(_, false) => "invalid",
             News::Missing(_) => "missing",
-            News::Dispersed(it) if remember(&mut self.dispersed, it.header.id()) => "dispersed",
+            News::Dispersed(it) if remember(&mut self.dispersed, it.header.id()) => {
+                self.recent.remove(&it.header.id());
+                "dispersed"
+            }
             _ => return,
         };
         self.blocks.with_label_values(&[event]).inc();
@@ -298,6 +298,18 @@ mod tests {
     use swell_protocol::{ChainId, Config, SecretKey};
 
     use super::*;
+
+    #[test]
+    fn a_block_is_undispersed_once_and_only_when_its_certificate_is_overdue() {
+        let config = Config::new(ChainId::named("test"), SecretKey::from_bytes([1; 32]), [0; 32]);
+        let (mut metrics, start) = (Metrics::new(config.calendar()), Instant::now());
+        metrics.recent.insert(BlockId::of_root(swell_codec::Root::from_bytes([0; 32])), start);
+        let counts = [DISPERSAL / 2, DISPERSAL, 2 * DISPERSAL].map(|age| {
+            metrics.sweep(start + age);
+            metrics.blocks.with_label_values(&["undispersed"]).get()
+        });
+        assert_eq!(counts, [0, 1, 1]);
+    }
 
     #[test]
     fn an_invalid_block_is_counted_though_it_has_no_slot() {

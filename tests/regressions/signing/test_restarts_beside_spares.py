@@ -45,7 +45,8 @@ def test_keys_go_on_after_a_rolling_restart_beside_plain_spares(
     keys = [*pairs, *((node,) for node in net[spared:])]
 
     def signs(hosts):
-        return any(it.is_ready() and it.offer(net.slot(), block(), wait="dispersed") for it in hosts)
+        ready = [it for it in hosts if it.is_ready()]
+        return any(it.offer(net.slot(), block(), wait="dispersed") for it in ready)
 
     assert happens(lambda: all(map(signs, keys)), 30, 1)
 
