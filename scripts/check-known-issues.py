@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks that the known issues and missed targets, and the tests that are expected to fail, name each other."""
+"""Checks that the known issues, the missed targets and the expected failures name each other."""
 
 import ast
 import re
