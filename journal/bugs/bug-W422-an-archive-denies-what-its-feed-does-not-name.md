@@ -7,6 +7,7 @@
 **Cause.** Only the feed's log outlasted a block's claims. It names no supply and no unjudged header, and has no record of deletions.
 
 **Fix.** An archive's store keeps an *inventory*: a log of each whole block's claims, and of their deletions. What it has and the index lacks gets "ask again", until it is back or its slots are over. The feed's log remains as a second source.
+At first an inventory that could not be read made the archive refuse every list while it was ready, which the test of this fix found. That is now a `file_fault`, like any unread file.
 
 **Test.** `tests/run --bug W422`.
 

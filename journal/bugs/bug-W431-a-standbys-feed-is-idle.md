@@ -6,7 +6,7 @@
 
 **Cause.** Slots expired only by a slot that some peer was known to be in, and that stands still while none answers.
 
-**Fix.** With no link, the feed goes by the told slot and by its own running time. Nothing is deleted by that.
+**Fix.** With no link, the feed goes by the told slot and by its own running time. A spare goes by its clock too, whose idle feed the test of this fix found. Nothing is deleted by that.
 
 **Test.** `tests/run --bug W431`.
 

@@ -115,6 +115,14 @@ impl Inventory {
         Self { store, log: FrameLog::default(), taken: None }
     }
 
+    /// The changes in the files that have yet to be read. One that cannot be is a fault of the store's.
+    fn read(&mut self, store: &Store) -> io::Result<Vec<Change>> {
+        let (disk, seal) = store.files();
+        let (found, trouble) = self.log.read(disk, seal);
+        store.set_unread_inventory(trouble.clone());
+        trouble.map_or(Ok(found), |it| Err(io::Error::other(it)))
+    }
+
     /// Syncs the store's changes, and blocks. Must be called about once a second. At the first call, and whenever it
     /// replaces the log, it gives the items that the store lacks, with their slots. Those before `deletable_before` are over.
     /// It fails if a file cannot be read. A write that fails stays due.
@@ -134,9 +142,11 @@ impl Inventory {
         }
         let (mut items, mut lacking) = (BTreeMap::new(), Vec::new());
         if is_archive {
+            if store.has_unread_inventory() {
+                self.read(&store)?;
+            }
             self.log.forget_files();
-            let (found, trouble) = self.log.read(disk, seal);
-            trouble.map_or(Ok(()), |it| Err(io::Error::other(it)))?;
+            let found = self.read(&store)?;
             for (block, slot) in found.into_iter().chain(self.log.due().iter().copied()) {
                 match slot {
                     Some(slot) => items.insert(Item(block), slot),

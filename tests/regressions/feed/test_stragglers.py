@@ -52,7 +52,8 @@ def test_blocks_that_expire_unheard_raise_lagged(network, trigger):
 
 @pytest.mark.bug("W425")
 @pytest.mark.seconds(30)
-def test_followers_hear_of_blocks_that_spread_just_before_they_expire(network, trigger):
+@pytest.mark.parametrize("upstream", ["runs on", pytest.param("restarts", marks=pytest.mark.nightly)])
+def test_followers_hear_of_blocks_that_spread_just_before_they_expire(network, trigger, upstream):
     """Their proposer is cut off for a whole retention, or in the control for 3 s."""
     net = network(4, *by_clock(100, 100), "--schedule", 0)
     relay = net.add_follower([net[3]])
@@ -67,6 +68,8 @@ def test_followers_hear_of_blocks_that_spread_just_before_they_expire(network, t
             offers[slot] = background(
                 net[0].offer, slot, block(2000), wait="dispersed", timeout_ms=15_000
             )
+        if upstream == "restarts" and trigger:
+            net[3].restart()
         net.wait_for_slot(first + (110 if trigger else 40))
     certified = [slot for slot, offer in offers.items() if offer.result()]
     require(certified, "no block of the cut is certified")

@@ -8,7 +8,7 @@ import pytest
 from regressions.feed.test_outages import follow, has_line
 from regressions.followers.archives import ARCHIVE, archived_block
 from regressions.steps import DENIALS, by_clock
-from rig import block, happens, require, until
+from rig import Fault, block, happens, require, until
 
 
 @pytest.mark.bug("W217")
@@ -59,3 +59,21 @@ def test_an_archive_denies_no_lost_block_that_its_feed_does_not_name(network, tr
         require(said == ["unreadable" if trigger else None] * 2, f"other answers: {said}")
         assert archive.fetch("ab" * 32, 500).error == "missing"
         archive.stop()
+
+
+@pytest.mark.bug("W422")
+def test_an_archive_that_cannot_read_its_inventory_says_so(network, trigger):
+    net = network(4, *by_clock(100, 100), "--schedule", 0)
+    archive = net.add_follower(net[:2])
+    archive.flags += ARCHIVE
+    net.up(nodes=net.nodes)
+    archive.supply(block(2000))
+    archive.stop()
+    if trigger:
+        archive.disk.fail(Fault.READS, ".inventory", positioned_only=True)
+    archive.start()
+    if trigger:
+        assert happens(lambda: (archive.readiness().json or {}).get("reason") == "file_fault", 10)
+    archive.disk.mend()
+    archive.wait_ready()
+    assert happens(lambda: archive.fetch("ab" * 32, 500).error == "missing", 10)

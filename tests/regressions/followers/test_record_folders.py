@@ -89,3 +89,18 @@ def test_a_supply_outlasts_a_wipe_of_the_follower_and_of_its_upstream(network, t
     net[1].supply(data)
     restart(net, [follower, net[0]], wiped=[follower, net[0]] if trigger else [follower])
     assert follower.wait_ready().custody(root)
+
+
+@pytest.mark.bug("K421")
+@pytest.mark.seconds(25)
+def test_a_supply_that_expires_while_its_follower_is_down_stays_expired(network, trigger):
+    """In the control the follower keeps its disk."""
+    net = network(4, *by_clock(100, 100))
+    follower = net.add_follower(net[:1])
+    net.up(nodes=net.nodes)
+    follower.supply(block())
+    follower.stop()
+    net.wait_for_slot(net.slot() + 170)
+    if trigger:
+        follower.disk.wipe()
+    assert not follower.start().wait_ready().status().get("unobtainable_roots")

@@ -4,9 +4,9 @@ import time
 
 import pytest
 
-from regressions.feed.test_outages import follow
+from regressions.feed.test_outages import follow, has_line
 from regressions.signing.twins import TOLD, begin, stands_by, start_spare
-from regressions.steps import walk
+from regressions.steps import by_clock, walk
 from rig import block, happens, require, until
 
 
@@ -45,3 +45,17 @@ def test_the_feed_of_a_host_that_stands_by_reports_the_slots_that_expire(network
         spare.stop()
     lines = follow(host)
     assert happens(lambda: any(it["type"] == "outage" for it in lines), 20)
+
+
+@pytest.mark.bug("W431")
+@pytest.mark.nightly
+@pytest.mark.seconds(40)
+def test_by_the_clock_a_spares_feed_reports_the_slots_that_expire(network):
+    net = network(4, *by_clock(100, 100), "--schedule", 0)
+    spare = net.add_spare(net[3])
+    net.up(nodes=net[:4])
+    spare.start()
+    net.wait_for_slot(net.slot() + 50)
+    lines = follow(spare)
+    net[0].publish(slot := net.next_turn(net[0]), block(2000))
+    assert happens(lambda: has_line(lines, slot), 60)

@@ -125,6 +125,10 @@ impl Custodian {
             || self.pins.apart.is_unread
     }
 
+    pub(crate) fn is_standby(&self) -> bool {
+        self.handover.is_standby
+    }
+
     pub(crate) fn is_draining(&self) -> bool {
         self.handover.debts.is_on()
     }

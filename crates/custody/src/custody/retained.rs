@@ -45,11 +45,11 @@ impl Custody {
             calendar.oldest_for_clients(slot).min(aged).max(deleted.min(first_live))
         };
         // With no peer to ask, only the chain and the running time show that slots expire. By the clock, a validator
-        // works out where its peers are.
+        // works out where its peers are, but a spare may never have heard one.
         let is_unheard = env.live_peers().next().is_none() && !quorum::is_own(members);
         let unheard = match members.follows_clock() {
             _ if !is_unheard => 0,
-            true if self.config.upstreams.is_empty() => 0,
+            true if self.config.upstreams.is_empty() && !custodian.is_standby() => 0,
             true => Slot::MAX,
             false => custodian.holdings.aged_slot(now),
         };

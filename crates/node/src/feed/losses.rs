@@ -61,10 +61,8 @@ impl Losses {
     /// Writes the inventory, and forgets the blocks that have come back, and those whose terms have ended.
     pub fn review(&mut self, chain: &Chain) {
         let (store, deletable_before) = (&*self.store, chain.retained.deletable_before);
-        let found = self.inventory.update(deletable_before).unwrap_or_else(|error| {
-            tracing::debug!(%error, "cannot read the inventory");
-            None
-        });
+        // The store reports a file that cannot be read.
+        let found = self.inventory.update(deletable_before).unwrap_or_default();
         let is_new = found.is_some();
         if let Some(found) = found {
             self.items = Some(found.into_iter().collect());

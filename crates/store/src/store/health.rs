@@ -19,6 +19,8 @@ pub(crate) struct Health {
     pub unreserved: Option<Fault>,
     /// Why a file of pins is unread.
     pub unread_pins: Option<String>,
+    /// Why a file of an archive's inventory is unread.
+    pub unread_inventory: Option<String>,
     /// Why the slots or the tombstones are unread, by the name of their file.
     pub unread_history: BTreeMap<&'static str, String>,
     /// Why a small file that is due was not written.
@@ -103,7 +105,8 @@ impl Store {
         let unopened = locked(&self.health).unopened.clone();
         let pins = locked(&self.health).unread_pins.clone();
         let history = locked(&self.health).unread_history.values().next().cloned();
-        let trouble = self.custody.index().trouble().or(pins).or(history);
+        let inventory = locked(&self.health).unread_inventory.clone();
+        let trouble = self.custody.index().trouble().or(pins).or(history).or(inventory);
         unopened.or_else(|| trouble.or_else(|| self.witness.trouble()).map(Fault::Unread))
     }
 

@@ -26,6 +26,14 @@ impl Store {
         locked(&self.hints).archive.slots().is_some_and(|slots| slots > 0)
     }
 
+    pub(crate) fn has_unread_inventory(&self) -> bool {
+        locked(&self.health).unread_inventory.is_some()
+    }
+
+    pub(crate) fn set_unread_inventory(&self, cause: Option<String>) {
+        locked(&self.health).unread_inventory = cause;
+    }
+
     pub(crate) fn files(&self) -> (&dyn Disk, &Seal) {
         (&*self.disk, &self.seal)
     }
