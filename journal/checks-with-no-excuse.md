@@ -35,7 +35,7 @@ Of 205 cases about wrong answers, six failed. Of 294 others, 30 failed at 3.6 ca
 
 | cause | cases |
 |---|---|
-| the starved host | 16 passed again. `test_datagrams_that_come_after_…` needs 132 blocks a second for 500 s, and was not repeated |
+| the starved host | 14 passed again. `test_datagrams_that_come_after_…` needs 132 blocks a second for 500 s, and was not repeated |
 | the case needed what claims forbid: a signature with most voters down | two, now with enough voters |
 | the case waited for a follower that [must stay unready](bugs/bug-W211-ready-without-a-retained-set.md) | two |
 | its set-up fell behind the clock | two |
