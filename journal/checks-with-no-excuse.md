@@ -41,7 +41,7 @@ Of 205 cases about wrong answers, six failed. Of 294 others, 30 failed at 3.6 ca
 | its set-up fell behind the clock | two |
 | the new checks' false alarms | seven |
 | bugs, mended | [W490](bugs/bug-W490-a-late-slot-revives-a-deleted-header.md), [O491](bugs/bug-O491-the-dag-example-waits-for-a-lost-turn.md) |
-| bugs that had come back, or were listed | C105, M45, O36, and C221 twice |
+| bugs that had come back, or were listed | C105, since mended; C221 twice; O36; and M45, with 45 to 49% where over half is required, which 0.2.0 passed in its one run |
 | unclear | etcd added 6.9 ms to a block of 16 MB, where 5 are allowed. Such cases now run alone |
 
 Two cases of every run [raced](bugs/bug-X492-two-required-cases-raced.md). In a third, `test_nor_do_they_with_a_third_validators_spare_…[peers]`, two promoted spares once heard no quorum for 45 s, though three keys of four were on their side.
@@ -53,6 +53,9 @@ We guessed that connection tracking had caught a flow between the two moves of a
 | wrong answers, which every run now has | 205 | 9,000 s | 1,900 s |
 | the six scripts about wrong answers that every run now has | 6 | 300 s | 500 s, and a build |
 | the other nightly cases, less the random and the long | 294 | 12,400 s | 2,900 s |
+| controls, less the random, the crowds, the long and those on capped links | 700 | 22,200 s | 3,700 s |
+
+One control failed by its assertion: a burst of supplies on starved cores.
 
 ## Power cuts
 

@@ -117,6 +117,7 @@ def test_a_followers_backlog_comes_in_the_order_of_asking(network, trigger):
     assert not [place for place, it in enumerate(waits, 1) if it > 12 + place * 3], waits
 
 
+@pytest.mark.open
 @pytest.mark.bug("M45")
 def test_a_follower_that_falls_behind_completes_most_of_what_it_receives(network, trigger):
     net, done = capped(network, 7, 5, 1000, 4, upstreams=[4, 5]), []
