@@ -45,7 +45,10 @@ An unchecked vote differs only in its tag. So a launch and a restart send packet
 | two of three validators begin, by the clock or late | they sign | they wait for the third, or for `swell promote` |
 
 The third row is the price of `crossed_hosts_…`. A's old host hears B's new host and C, and D is silent. That is an ordinary move of B with D down. It is also one side of a partition whose other side has A's new host, B's old host and D.
-Only the operator can tell them apart. Three required tests expected the first reading, and now promote that node. Five or more equal validators with 30% down need no promotion.
+Only the operator can tell them apart. Three required tests expected the first reading, and now promote that node. Five or more equal validators that all have addresses need no promotion with 30% down.
+Among ten with half behind NAT, one restart beside a silent spare at first stopped six keys. Keys that do not reach the node, and those whose absent voters are a majority anyway, no longer count against it.
+
+If most validators hand over to their spares at once, no gap can be filled, and a chain that tells its slots needs a timeout. The old hosts stand by with all the marks. A handover that carries them would end that, and was not built.
 
 With etcd, a host whose quorum consists of waiting spares would keep the lease from its twin. It now leaves the lease for 8 s of every 40 s.
 

@@ -80,11 +80,17 @@ impl Signer {
         let epoch = members.current_epoch();
         // Another host that reaches a peer which has granted the key to this process learns of that, and opens its own gap.
         let is_absent = |peer| !self.grants.is_granted_by(peer, now);
+        // Only a key that reaches this process can use its vote. Another host must be what makes the absent a majority.
+        let could_have_two_quorums = |key| {
+            let voters = Voters::of_claims(&key, epoch);
+            voters.is_majority(is_absent)
+                && !voters.is_majority(|it| is_absent(it) && Some(it) != members.me())
+        };
         let is_fenced = || {
-            let mut others = quorum::validators(epoch).filter(|&it| Some(it) != members.me());
-            let mut keys = epoch.roster().validators().iter().filter(|it| it.key != members.key());
-            !others.any(is_absent)
-                || keys.all(|it| !Voters::of_claims(&it.key, epoch).is_majority(is_absent))
+            let others = || quorum::validators(epoch).filter(|&it| Some(it) != members.me());
+            let present = others().filter(|&it| !is_absent(it));
+            !others().any(is_absent)
+                || !present.filter_map(|it| members.key_of(it)).any(could_have_two_quorums)
         };
         let has_key = || self.has_key(now, members);
         self.is_chosen()

@@ -252,3 +252,20 @@ fn a_voter_that_keeps_its_grants_opens_a_gap_once_honest_peers_name_a_new_holder
         assert!(net.first_signed(4).is_some());
     }
 }
+
+#[test]
+fn a_restart_beside_a_silent_spare_withholds_no_vote_while_most_with_addresses_are_down() {
+    let mut net = Net::with(10, 5, true);
+    net.link_all(0..10);
+    net.run(10.0);
+    let mut spare = net.process(9);
+    twins::meet(&mut net.nodes[9], &mut spare, net.now);
+    net.run(1.0);
+    (2..5).for_each(|index| net.isolate(index));
+    net.restart(9);
+    net.link_all([0, 1, 5, 6, 7, 8, 9]);
+    net.run(15.0);
+    assert!(!net.nodes[9].signer.withholds_votes());
+    net.begin(20);
+    assert!(net.first_signed(3).is_some());
+}
