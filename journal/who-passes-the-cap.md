@@ -25,7 +25,8 @@ A loaded proposer uses every spare byte for upkeep, so 23 of 105 ended within 1%
 | open the harness's window later | the operator's counters would still show it |
 | more slack for every block | a calm proposer would lose the bytes too, and a restarted one its dials |
 
-Among 1,000 on 250 machines, none of 200 proposers then passed the cap, and the most was 2.385 blocks (13035aff, one run).
+Among 1,000 on 250 machines, none of 200 proposers then passed the cap, and the most was 2.385 blocks (13035aff, one run). That run had a median of 0.99 s and 15% late pairs, on saturated machines and with no control.
+So we ran 94841434 and 13035aff in turn among 400, on 100 other machines. Their p99s were 0.50 and 0.48 s, and 0.44 and 0.51 s. In the last, two nodes of one machine were up to 6.3 s late.
 
 A longer stall, or a train in the lead, can still pass the cap. The one proposer at 2.59 times its block may have been such a case.
 
