@@ -130,7 +130,19 @@ impl Claims {
     /// True if a claim to `slot` lacks a quorum's answers, and that is not just the round trip of a running process.
     pub fn awaits_voters(&self, now: Time, slot: Slot, members: &Membership) -> bool {
         let is_first = !self.has_had_quorum && self.claim_of(slot, members).is_some();
-        (is_first && !self.is_answered(slot, members)) || self.is_overdue(now, slot, members)
+        let lacks_votes =
+            (is_first && !self.is_answered(slot, members)) || self.is_overdue(now, slot, members);
+        lacks_votes && (members.follows_clock() || !self.lacks_only_time(slot, members))
+    }
+
+    /// True if a quorum has answered, and will count once the chain has passed its gaps. A chain that tells its slots may be
+    /// waiting for this node to be ready first.
+    fn lacks_only_time(&self, slot: Slot, members: &Membership) -> bool {
+        let claims = || self.claims.iter().filter(|it| covers(&it.mark, slot, members));
+        self.is_quorum(slot, members, |peer| {
+            let mut votes = claims().filter_map(|it| it.votes.get(&peer));
+            self.exempt.contains(&peer) || votes.any(|it| !it.contains(&Mark::forgotten(OPEN)))
+        })
     }
 
     /// True if `slot` has begun, and too few voters have answered its claim in the time that they need.

@@ -171,6 +171,7 @@ fn voters_that_lose_their_disks_together_vote_again_after_their_gaps_and_restart
         net.begin(13);
         net.run(30.0);
         assert!(!net.signs(13));
+        assert_eq!(net.nodes[0].is_ready(net.now), !follows_clock);
         assert!(net.first_signed(4).is_some(), "{follows_clock}");
     }
 }
