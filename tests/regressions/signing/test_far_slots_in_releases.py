@@ -188,8 +188,8 @@ def test_a_release_covers_a_slot_that_has_left_the_guards_list(network, trigger)
 
 @pytest.mark.bug("S404")
 def test_a_replay_after_a_handover_frees_no_signed_slot(network, trigger):
-    """All are in slot 150 until the key has moved. All then restart, and the chain replays from slot 5, or in
-    the control from slot 100."""
+    """All are in slot 150 until the key has moved. All then restart, and the chain replays from
+    slot 5, or in the control from slot 100."""
     net = begin(network(4, *TOLD), slot=149)
     node = start_spare(net[0], 149)
     net.advance(150)
