@@ -11,3 +11,5 @@
 **Test.** `test_a_node_whose_coming_turns_are_all_signed_is_not_ready`.
 
 **Cost.** A node that signed two turns in a row with a clock far ahead is unready before those turns.
+
+**What is left.** A chain that names its proposers names no turn beyond the live slots, so its nodes stay ready. `test_a_node_whose_named_turns_…` is expected to fail.
