@@ -32,6 +32,22 @@ A supply now fails after 5 s in both cases. No existing test depended on the exe
 
 Test: `a_supply_fails_unless_some_keeper_has_synced_its_record`.
 
+## A follower's supply that no upstream records
+
+Beside upstreams of 0.2.0, or with no place, a follower's record is only on its own host (K40). If it loses that whole host, every disk is as it would be had there been no supply. So only a refusal avoids the loss.
+
+We built that, as `refuse` in [`records.patch`](../bench/experiments/losses). Of 343 tests of custody it fails one, which supplies such a follower. But a follower with no place could then never supply, and neither could one that is upgraded before its upstreams. Both work in 0.2.0. So a follower refuses only if [nothing outside its data directory](bugs/bug-K420-a-supply-with-no-record-at-all.md) has the record.
+
+## Records that a roll of drains does not hand over
+
+An owner is down while all its keepers are drained and wiped, and is then wiped too. It is ready without its supplies.
+
+`wait`, in the same patch, keeps a drain from ending while the node has such a record. Then no drain ends while any validator that has supplied a block is down, until the block expires: the first drain of the test did not within its 60 s, and a test of upgrades failed too. One liar could do that to every drain. So we did not keep it.
+
+Handing the records on needs new messages, and we have not built that. A keeper cannot check a record, and one with a later slot replaces another. So records from a third party would have to be kept apart from the owner's, with a room for each sender, or a liar could replace a true record.
+
+Test: `known_issue_a_roll_of_drains_keeps_the_records_…`.
+
 ## A supply in a slot that no node was told
 
 In one history the chain is in slot 1 at the supply, and then reaches slot 150. In the other it is in slot 51, tells its nodes late, and reaches slot 150. Each node is told the same slots at the same times.

@@ -52,7 +52,9 @@ def test_blocks_that_expire_unheard_raise_lagged(network, trigger):
 
 @pytest.mark.bug("W425")
 @pytest.mark.seconds(30)
-@pytest.mark.parametrize("upstream", ["runs on", pytest.param("restarts", marks=pytest.mark.nightly)])
+@pytest.mark.parametrize(
+    "upstream", ["runs on", pytest.param("restarts", marks=pytest.mark.nightly)]
+)
 def test_followers_hear_of_blocks_that_spread_just_before_they_expire(network, trigger, upstream):
     """Their proposer is cut off for a whole retention, or in the control for 3 s."""
     net = network(4, *by_clock(100, 100), "--schedule", 0)

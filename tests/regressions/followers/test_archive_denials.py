@@ -77,3 +77,23 @@ def test_an_archive_that_cannot_read_its_inventory_says_so(network, trigger):
     archive.disk.mend()
     archive.wait_ready()
     assert happens(lambda: archive.fetch("ab" * 32, 500).error == "missing", 10)
+
+
+@pytest.mark.bug("W435")
+@pytest.mark.open
+@pytest.mark.nightly
+@pytest.mark.seconds(35)
+def test_an_archive_that_is_emptied_while_it_runs_denies_no_supply(network, trigger):
+    net = network(4, *by_clock(100, 100), "--schedule", 0)
+    archive = net.add_follower(net[:2])
+    archive.flags += ARCHIVE
+    net.up(nodes=net.nodes)
+    root = archive.supply(block(2000))
+    archived_block(net, archive, 2000)
+    time.sleep(3)
+    if trigger:
+        archive.disk.wipe()
+    for _ in range(4):
+        net[0].publish(net.next_turn(net[0]), block(2000))
+        time.sleep(1)
+    assert archive.restart().wait_ready().fetch(root, 200).error not in DENIALS
