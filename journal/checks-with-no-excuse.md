@@ -53,9 +53,9 @@ We guessed that connection tracking had caught a flow between the two moves of a
 | wrong answers, which every run now has | 205 | 9,000 s | 1,900 s |
 | the six scripts about wrong answers that every run now has | 6 | 300 s | 500 s, and a build |
 | the other nightly cases, less the random and the long | 294 | 12,400 s | 2,900 s |
-| controls, less the random, the crowds, the long and those on capped links | 700 | 22,200 s | 3,700 s |
+| controls, less the random, the crowds, the long and those on capped links | 857 | 27,400 s | 4,100 s |
 
-One control failed by its assertion: a burst of supplies on starved cores.
+Four controls missed a rate or a time, and one could not set etcd up, at five to ten cases to a core. They were not repeated.
 
 ## Power cuts
 

@@ -6,7 +6,7 @@ holders are out of reach. It may never say that there is none, or omit a header 
 
 import time
 
-from rig import block, happens, in_parallel
+from rig import block, happens, in_parallel, require
 
 
 class Certified:
@@ -14,8 +14,13 @@ class Certified:
 
     def __init__(self, proposer, slot=None, data=None):
         self.proposer, self.data = proposer, block(2000) if data is None else data
-        self.slot = proposer.network.next_turn(proposer) if slot is None else slot
-        self.root = proposer.publish(self.slot, self.data, timeout_ms=20_000)
+        # A host that stalls can miss a short slot, which says nothing about the case.
+        for _ in range(3 if slot is None else 1):
+            self.slot = proposer.network.next_turn(proposer) if slot is None else slot
+            reply = proposer.offer(self.slot, self.data, wait="dispersed", timeout_ms=20_000)
+            if reply.error != "wrong_time":
+                break
+        self.root = require(reply, f"{proposer} does not publish in slot {self.slot}").root
 
     def is_in(self, listed):
         return bool(listed) and self.root in [it["root"] for it in listed["blocks"]]
