@@ -148,6 +148,9 @@ impl UnknownSets {
                     self.review(cx);
                 }
                 Control::Lookup { message: Lookup::Setup { setup } } => {
+                    // Only on a link have the peer's past sets come first. A relayed setup shows no gap among them.
+                    self.on_named(cx, *peer, std::iter::empty());
+                    self.words.entry(*peer).or_default().history.current = setup::first_slot(setup);
                     self.on_setup(cx, *peer, setup);
                 }
                 _ => {}
@@ -203,7 +206,6 @@ impl UnknownSets {
             self.review(cx);
         }
         self.on_named(cx, peer, setup.sets.0.iter().map(|set| set.0));
-        self.words.entry(peer).or_default().history.current = setup::first_slot(setup);
         // A coming set may yet be withdrawn.
         if self.compare_history(peer, &setup.sets.0[..setup.sets.0.len().min(1)]) {
             self.review(cx);
@@ -424,5 +426,42 @@ impl UnknownSets {
             peers.insert(peer.0);
             are_enough(&peers).then_some(value)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use swell_types::fixture::*;
+    use swell_types::quorum::Quorum;
+
+    use super::*;
+    use crate::cx::Env;
+
+    #[test]
+    fn only_a_setup_on_a_link_shows_that_its_sender_has_skipped_a_set() {
+        let (config, first) = (&config(ME), epoch(validators(0..2)));
+        let mut members = Membership::new(START, config, first, SLOT);
+        let [skipped, _] = [1, 2].map(|it| add_epoch(&mut members, SLOT + it, validators(0..2), 0));
+        members.begin_slot(START, SLOT + 2);
+        let (members, setup) = (&members, setup::of(config, &members));
+        let (links, reach, view, mut spent, mut outputs) = Default::default();
+        let quorum = &Quorum::new(&[0; 32], members.current_epoch(), Some(ME));
+        let (links, reach) = (&links, &reach);
+        let env =
+            Env { is_draining: false, now: START, config, members, links, reach, quorum, view };
+        let rng = &mut SeedableRng::seed_from_u64(1);
+        let cx = &mut Cx { env, rng, spent: &mut spent, outputs: &mut outputs };
+        let (mut sets, peer) = (UnknownSets::default(), PeerId(1 - ME.0));
+        let said = |message| Report::Message(peer, Box::new(Control::Lookup { message }));
+        sets.on_chain(cx);
+        sets.on_report(cx, &said(Lookup::PastSets { first_slots: List(vec![0]) }));
+        sets.on_setup(cx, peer, &setup);
+        assert_eq!(sets.words[&peer].history.objections, []);
+        sets.on_report(cx, &said(Lookup::Setup { setup }));
+        assert_eq!(
+            sets.words[&peer].history.objections,
+            [(skipped.first_slot(), Objection::Lacks)]
+        );
     }
 }
