@@ -30,6 +30,7 @@ An unchecked vote differs only in its tag. So a launch and a restart send packet
 - **Waiting for its inquiry.** A promoted spare that reaches one peer ends that only after 10 s, and its gap began then. One answer is now enough.
 - **Judging only when the key is regained.** With etcd, a twin can take the key and die while the first host's grants still last. A new holder that over a third of the stake names now opens the gap too.
 - **Being unready in the voters' gaps.** A random history wiped most nodes at once, and its chain waited for them to be ready. With told slots a node is now ready, as it is beside a slot that is taken.
+- **Heeding every gap.** In `faults/stampede.toml` half lose their disks at once, and a turn was lost. A key's first process that has never lost the key has no rival whose marks could be lost, so it now passes over closed gaps. After a restart it cannot know that.
 - **Copying at the next tick.** An operator's script took the next node down as soon as the wiped one was ready, before any copy had come. A node is now ready only after its first copies.
 - **Presuming claims for a holder that had long been replaced.** A voter that had missed a move cost the new host its slot. It now drops the presumption if the claimant's past accounts for that holder.
 - **Needing 70% for a key's first host.** That closed the row for peers behind NAT among six, and broke the required test that a key signs while its two peers with addresses are down. Only a quorum of one peer is refused now.

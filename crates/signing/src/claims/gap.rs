@@ -14,7 +14,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use swell_types::wire::claims::{GapRecord, Unchecked};
+use swell_types::wire::claims::{GapRecord, Mark, Unchecked};
 use swell_types::wire::grants::{Offer, ProcessId, Rival, Terms};
 use swell_types::{PeerId, Slot};
 
@@ -267,8 +267,17 @@ impl Gap {
         self.phase == Phase::WithKey && self.has_rival_host
     }
 
-    /// True if this process, as a claimant, may count such a vote. What its voter has lost can only be this disk's marks.
-    pub fn may_count(&self, vote: Unchecked) -> bool {
+    /// The rivals of a vote that this process must heed as a claimant, if it may count the vote at all. A key's first process,
+    /// which has never lost the key, passes over a closed gap.
+    pub fn weigh(&self, rivals: &[Mark], unchecked: Option<Unchecked>) -> Option<Vec<Mark>> {
+        let is_first = self.may_count(Unchecked::NewDisk);
+        let binds = |it: &Mark| !is_first || it.process != Mark::FORGOTTEN || it.early_in == OPEN;
+        let counts = unchecked.is_none_or(|it| self.may_count(it));
+        counts.then(|| rivals.iter().copied().filter(binds).collect())
+    }
+
+    /// True if what the sender of such a vote has lost can only be this disk's marks.
+    fn may_count(&self, vote: Unchecked) -> bool {
         !self.may_follow_other && (self.began_new || vote == Unchecked::UsedDisk)
     }
 }

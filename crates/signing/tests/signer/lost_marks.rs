@@ -166,7 +166,7 @@ fn voters_that_lose_their_disks_together_vote_again_after_their_gaps_and_restart
         (1..3).for_each(|index| net.start_with(index, None));
         net.link_all(0..4);
         net.run(30.0);
-        (1..3).for_each(|index| net.restart(index));
+        (0..3).for_each(|index| net.restart(index));
         net.link_all(0..4);
         net.begin(13);
         net.run(30.0);
@@ -236,6 +236,10 @@ fn a_voter_that_keeps_its_grants_opens_a_gap_once_honest_peers_name_a_new_holder
     use wire::grants::{Offer, Predecessor, Rival, Terms};
     for (witnesses, signs) in [(vec![0], true), (vec![0, 3], false)] {
         let mut net = launched(4, false);
+        net.restart(0);
+        net.begin(10);
+        net.link_all(0..4);
+        net.run(5.0);
         net.isolate(1);
         let (guess, rival) = (Default::default(), Rival::Stopped);
         let twin = Predecessor { process: [7; 8], left_in: 10, guess, is_elsewhere: false, rival };
