@@ -8,7 +8,7 @@
 
 **Fix.** A node that accepts a header in the second half of its retention, though it had caught up, sends it to its followers as `Straggler`. They judge it as a validator does, and pass it on.
 At first the message only had them compare lists. One block of three cuts was still missed, since a list's expired headers are not taken.
-The test of this fix also found that an upstream which had restarted since the slot sent none.
+The test of this fix also found that an upstream which had restarted since the slot sent none. And among 16, one to five validators passed such blocks in four runs of six, so a validator now tells 16 others too.
 
 **Test.** `tests/run --bug W425`.
 

@@ -120,7 +120,8 @@ impl<'a> Knowledge<'a> {
     pub fn cause_of_takeover(&self, root: Root) -> Option<Reason> {
         let may_have_missed =
             || self.custody.custodian().may_have_missed(self.now, root, self.custody.view());
-        (self.signer.has_spare(self.now) && may_have_missed()).then(|| self.cause_of_doubt())
+        (self.signer.is_standby(self.now) || (self.signer.has_spare(self.now) && may_have_missed()))
+            .then(|| self.cause_of_doubt())
     }
 
     /// Fails if this node is an archive that may have lost a root's block within its term.

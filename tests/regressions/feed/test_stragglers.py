@@ -5,7 +5,7 @@ import time
 import pytest
 
 from regressions.feed.test_outages import follow, has_line, is_refused
-from regressions.steps import by_clock
+from regressions.steps import by_clock, crowd
 from rig import background, block, happens, require, until
 
 
@@ -96,3 +96,28 @@ def test_a_follower_whose_upstream_is_gone_names_what_it_has_missed(network, tri
     time.sleep(4)
     follower.start()
     assert happens(lambda: has_line(lines, missed), 40)
+
+
+@pytest.mark.nightly
+@pytest.mark.seconds(35)
+def test_many_validators_hear_of_blocks_that_spread_just_before_they_expire(network, trigger):
+    """Their proposer is cut off for a whole retention, or in the control for 4 s."""
+    net = crowd(network, 16, *by_clock(100, 100), "--schedule", 0).up()
+    net.wait_for_slot(net.slot() + 50)
+    feeds, first = [follow(it) for it in net[1:]], net.slot() + 10
+    net.wait_for_slot(first)
+    with net.links.cut([net[0]]):
+        offers = {}
+        for slot in range(first + 1, first + 40):
+            net.wait_for_slot(slot)
+            offers[slot] = background(
+                net[0].offer, slot, block(2000), wait="dispersed", timeout_ms=15_000
+            )
+        net.wait_for_slot(first + (110 if trigger else 40))
+    certified = [slot for slot, offer in offers.items() if offer.result()]
+    require(certified, "no block of the cut is certified")
+
+    def holes():
+        return [slot for lines in feeds for slot in certified if not has_line(lines, slot)]
+
+    assert happens(lambda: not holes(), 15), holes()

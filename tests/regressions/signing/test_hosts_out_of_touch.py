@@ -6,7 +6,7 @@ import pytest
 
 from regressions.feed.test_outages import follow, has_line
 from regressions.signing.twins import TOLD, begin, stands_by, start_spare
-from regressions.steps import by_clock, walk
+from regressions.steps import by_clock, in_a_loop, walk
 from rig import block, happens, require, until
 
 
@@ -59,3 +59,27 @@ def test_by_the_clock_a_spares_feed_reports_the_slots_that_expire(network):
     lines = follow(spare)
     net[0].publish(slot := net.next_turn(net[0]), block(2000))
     assert happens(lambda: has_line(lines, slot), 60)
+
+
+@pytest.mark.bug("W511")
+@pytest.mark.seconds(20)
+def test_a_host_that_yields_denies_no_block_that_its_spare_has_confirmed(network, trigger):
+    """It yields since its clock has jumped."""
+    net = network(4, "--slot-ms", 200, bls=False, schedule=[0, 1, 2]).up()
+    host, signed, denied = net[3], [], []
+    start_spare(host)
+
+    def ask():
+        denied.extend(root for root in signed[-2:] if host.custody(root) == 0)
+
+    in_a_loop(net, ask, 0.02)
+    time.sleep(2)
+    if trigger:
+        host.clock.skew(20)
+    for slot in range(net.slot() + 1, net.slot() + 55):
+        net.wait_for_slot(slot)
+        reply = net.proposer(slot).offer(slot, block(1000), wait="dispersed")
+        if reply and host.key in [it["signer"] for it in reply["certificate"]["receipts"]]:
+            signed.append(reply.root)
+    require(not trigger or "leaves its key" in host.log(), "the host keeps its key")
+    assert signed and not denied

@@ -113,9 +113,13 @@ impl Custodian {
         }
     }
 
-    /// An upstream has accepted a header that may be about to expire.
+    /// An upstream or a validator has accepted a header that may be about to expire.
     fn on_straggler(&mut self, cx: &mut Cx, peer: PeerId, header: Header) {
-        if peer.index() >= cx.config.upstreams.len() || self.holdings.is_accepted(&header) {
+        let is_source = match cx.is_follower() {
+            true => peer.index() < cx.config.upstreams.len(),
+            false => !crate::links::is_follower(peer),
+        };
+        if !is_source || self.holdings.is_accepted(&header) {
             return;
         }
         let Some(checked) = Checked::header(header, &cx.config.chain) else {

@@ -150,7 +150,7 @@ impl Headers {
         self.candidates.remove(&header);
         let is_announced = holdings.ledger.get(root).is_some_and(|it| it.is_announced(&header));
         if !is_announced {
-            stragglers::tell_followers(cx, attendance, header);
+            stragglers::pass_on(cx, attendance, header);
             cx.report(Event::Announced(Box::new(header), header.proposer));
         }
         if let [first] = rivals[..] {

@@ -236,7 +236,7 @@ wire_enum! {
         27 => KeepPins { name: [u8; 32] },
         /// The answer to `KeepPins`: the sender takes `Pins` on this link, and may have earlier records.
         28 => KeepingPins { has_records: bool },
-        /// An upstream has just accepted a header that may expire before its follower's next comparison.
+        /// The sender has just accepted a header that may expire before the receiver's next comparison.
         29 => Straggler { header: Box<Header> },
     }
 }

@@ -517,3 +517,18 @@ fn a_question_that_shows_a_block_from_before_the_start_has_the_askers_list_read_
         assert_eq!(net.custodian(1).holdings.ledger.get(root).is_some(), is_read);
     }
 }
+
+#[test]
+fn a_header_that_comes_shortly_before_it_expires_reaches_all_validators_with_no_comparison() {
+    let mut net = Net::new(24, 0, by_default);
+    net.advance(10);
+    let (late, root) = (net.slot, net.block(1000));
+    for _ in 0..90 {
+        net.advance(1);
+        net.tick();
+    }
+    net.slot = late;
+    net.publish(root, 0..9);
+    let has_heard = |&node: &usize| net.custodian(node).holdings.ledger.get(root).is_some();
+    assert_eq!((0..24).filter(has_heard).count(), 24);
+}
