@@ -27,6 +27,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Seeds and headers that waited](seeds-that-waited.md), and late refusals in short slots.
 - [Leavers, late sets and lone twins](leavers-late-sets-and-lone-twins.md).
 - [Keeping the proposer under its cap](the-upload-cap.md), [that cap as a credit](the-cap-as-credit.md), and [a first hop that corrects itself](the-first-hop.md).
+- [Which bytes pass the cap](who-passes-the-cap.md), and a restarted proposer's wait.
 - [Liars that withhold](withholding.md), [a third that colludes](colluders.md), and [seeds that must be confirmed](confirmed-seeds.md).
 - [What each tuning value is worth](ablations.md).
 
@@ -53,11 +54,13 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Model checking](model-checking.md) of custody and signing, and what it found.
 - [Losses that remain](losses-that-remain.md), [answers that remain wrong](answers-that-remain-wrong.md), [catching up under load](catching-up-under-load.md), and [judging every answer](judging-every-answer.md).
 - [Grants of a key](grants.md), [the key's own word](the-keys-own-word.md), and [backlogs under load](backlogs-under-load.md).
+- [One line for old blocks](one-line-for-old-blocks.md), and [refusals at starved nodes](refusals-at-starved-nodes.md).
 - [One record for a key](one-record-for-a-key.md): spares that wait, shared guards, clones and paused machines.
 - [Handing over a key](handing-over-a-key.md), [surveys](surveys.md), and [the counts over the cap](the-counts-over-the-cap.md).
 - [What a node knows](what-a-node-knows.md), [a proposer's word](a-proposers-word.md), and [one expiry, and accepted headers](one-expiry-and-accepted-headers.md).
 - [A drain's debts](a-drains-debts.md), [a block's own term](owed-by-its-own-term.md), and [an archive's term](an-archives-term.md).
 - [One claim for a slot](one-claim-for-a-slot.md), [the health of a key's guards](guards-and-their-health.md), and [what they cost](what-the-claims-and-terms-cost.md).
+- [Voters that lose their marks](voters-that-lose-their-marks.md).
 - ["Ask again" while refilling](ask-again-while-refilling.md), [a complete feed](a-complete-feed.md), and [followers come last](followers-come-last.md).
 - [Knowing a validator set](knowing-a-validator-set.md), and [what a chain tells a node](what-a-chain-tells-a-node.md): the set in force, cut rosters, stored sets and named proposers.
 - [Disk format 6](disk-format-6.md), [5](disk-format-5.md) and [4](disk-format-4.md), on [the log of segments](custody-on-disk.md). [Short blocks on disk](short-blocks-on-disk.md).
@@ -75,6 +78,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Ready without a place](bulletins.md), and compressed and small blocks for followers.
 - [Followers at full size](followers-at-full-size.md): 10,000 simulated, 200 real, and beside gossipsub.
 - [A follower with no chain](tips.md), and one that keeps more slots.
+- [Dating relayed tips](dating-relayed-tips.md), and [what strangers can cause](what-strangers-can-cause.md).
 - [One feed of blocks](the-feed.md): when a block enters it, and what a cursor is.
 - [Explaining a block](explaining-a-block.md) on a live node, and [clients that take too much](clients-that-take-too-much.md).
 - [A toy chain from the manual alone](a-toy-chain-from-the-manual.md), and what the manual left out.
@@ -138,6 +142,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Cheaper simulations](cheaper-simulations.md): what grew with the set, and the flat profile that is left.
 - [Comparing builds on paired seeds](comparing-builds.md), and [testing the connections between parts](testing-the-connections.md).
 - [A black-box conformance suite](conformance.md), and [checking the checks](checking-the-checks.md).
+- [Checks with no excuse](checks-with-no-excuse.md), and the nightly job.
 - [An audit of the new core](audit-of-the-new-core.md), [of items, rounds and followers](audit-of-items-rounds-and-followers.md), and [of the ledger and signing](audit-of-the-ledger.md), on real processes.
 - [The final audit](the-final-audit.md): each promise, on capped links at 70% load.
 - [The record against the promises](the-record-against-the-promises.md): what held under faults, row by row.

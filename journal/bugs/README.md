@@ -1169,6 +1169,12 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [M124: an interrupted train is not paid for](bug-M124-an-interrupted-train-is-not-paid-for.md)
 - [M125: a stalled proposer overruns a shallow queue](bug-M125-a-stalled-proposer-overruns-a-shallow-queue.md)
 - [M140: long ticks on cores that were not full, and at a proposer](bug-M140-long-ticks-on-cores-that-were-not-full.md)
+- [M440: a backlog comes newest first](bug-M440-a-backlog-comes-newest-first.md)
+- [M441: once expiry has overtaken a backlog, no more of it comes](bug-M441-expiry-overtakes-a-backlog.md)
+- [M444: small blocks come at 40 a second at a follower, and if they were supplied (open)](bug-M444-other-backlogs-of-small-blocks.md)
+- [M445: old blocks get nothing while live ones are queued for the node (narrowed)](bug-M445-old-blocks-wait-behind-live-ones.md)
+- [X492: two required cases raced](bug-X492-two-required-cases-raced.md)
+- [M510: upkeep just after a call to publish passes the cap](bug-M510-upkeep-before-the-call-passes-the-cap.md)
 - [S42: a host with one peer signs a told slot of its successor](bug-S42-a-host-with-one-peer-signs-ahead.md)
 - [S43: a host whose clock is a slot ahead signs a slot of its successor](bug-S43-a-clock-that-is-a-slot-ahead.md)
 - [S44: above 128 validators, two hosts sign once the peers have restarted](bug-S44-a-large-sets-new-host-does-not-wait.md)
@@ -1183,6 +1189,16 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [S53: a second `guard init` lowers the floor past deleted claims](bug-S53-a-second-init-lowers-the-floor.md)
 - [S70: a release leaves out a signed slot](bug-S70-a-release-leaves-out-a-signed-slot.md)
 - [S71: a detached guard volume keeps its name](bug-S71-a-detached-guard-volume-keeps-its-name.md)
+- [S400: a voter with another disk or host gives a slot twice](bug-S400-a-voter-forgets-its-marks.md)
+- [S401: a host that stands by frees a round that it has signed](bug-S401-a-standby-frees-a-round.md)
+- [S402: a second host signs with one emptied peer of two](bug-S402-one-peer-of-two.md)
+- [S403: a release leaves out a slot that has become a span](bug-S403-a-release-leaves-out-a-span.md)
+- [S404: a replay cuts a release back, and the successor keeps its marks](bug-S404-a-replay-cuts-a-release-back.md)
+- [S405: a slot that only the second guard file has is freed by a move](bug-S405-a-slot-of-the-second-file-only.md)
+- [S406: spares that were once active sign again at an upgrade from format 4](bug-S406-upgraded-spares-that-were-active.md)
+- [S407: an old snapshot of a running node inherits its later marks](bug-S407-an-old-snapshot-inherits-marks.md)
+- [S408: a vote counts although its voter has a later set](bug-S408-a-vote-under-another-set.md)
+- [S409: a restored voter opens no gap if only one peer of three can tell it (open)](bug-S409-one-peer-knows-of-a-restore.md)
 - [L73: an archive deleted the blocks whose headers it could not judge](bug-L73-an-archive-deleted-unjudged-blocks.md)
 - [L74: one start without `--keep-slots` deleted an archive](bug-L74-a-start-without-keep-slots.md)
 - [L75: a wrong clock emptied an archive, though an upstream had the right one](bug-L75-a-wrong-clock-emptied-an-archive.md)
@@ -1197,6 +1213,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [L84: a follower on a new or old disk went by the first upstream that linked](bug-L84-a-followers-first-upstream.md)
 - [L90: one flipped bit destroyed a supplied block](bug-L90-one-bit-destroys-a-supply.md)
 - [L100: one flipped bit destroyed an archived block](bug-L100-one-bit-destroyed-an-archived-block.md)
+- [L432: after a late set, a leaver's drain ended without its blocks](bug-L432-a-late-set-ends-a-drain.md)
 - [K23: claims that outlast the retention filled the ledger's room](bug-K23-old-claims-filled-the-ledger.md)
 - [K24: a backup stayed `set_disputed` if a withdrawn epoch had been replaced in its slot](bug-K24-a-backup-stayed-disputed.md)
 - [K25: a follower with no chain kept a withdrawn set](bug-K25-a-follower-kept-a-withdrawn-set.md)
@@ -1208,8 +1225,10 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [K31: a leaver's supply from a stall was missing within its ten minutes](bug-K31-a-supply-in-a-stall.md)
 - [K32: an archive with thousands of old supplies got no new one recorded](bug-K32-an-archives-old-supplies.md)
 - [K33: a follower's supply under a wrong clock was not recorded](bug-K33-a-supply-under-a-wrong-clock.md)
-- [K41: an earlier folder of records overrides `guard_dir` (open)](bug-K41-an-earlier-folder-of-records-overrides-guard-dir.md)
-- [K42: a folder of records that is read late restores nothing (open)](bug-K42-a-folder-of-records-is-read-late.md)
+- [K41: an earlier folder of records overrides `guard_dir`](bug-K41-an-earlier-folder-of-records-overrides-guard-dir.md)
+- [K42: a folder of records that is read late restores nothing](bug-K42-a-folder-of-records-is-read-late.md)
+- [K420: a follower confirmed a supply of which nothing outside its directory had a record](bug-K420-a-supply-with-no-record-at-all.md)
+- [K421: a follower was ready without a supply whose record its upstream had lost](bug-K421-a-follower-and-its-upstream-are-wiped.md)
 - [W210: a follower stayed in a false slot, and was ready with no blocks](bug-W210-ready-in-a-false-slot.md)
 - [W211: a follower was ready without a retained set, and its feed skipped that set's blocks](bug-W211-ready-without-a-retained-set.md)
 - [W212: an archive named a false proposer for a set that it had missed](bug-W212-a-false-proposer-for-a-missed-set.md)
@@ -1251,12 +1270,28 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [W260: an expired slot raised its events again if its bytes were published again](bug-W260-an-expired-slot-raises-events-again.md)
 - [W300: after a lasting false slot, feeds report needless outages (partly open)](bug-W300-outages-after-a-lasting-false-slot.md)
 - [W301: a read fault at the start hides an archive's losses](bug-W301-a-read-fault-hides-an-archives-losses.md)
-- [W302: an old tombstone hides an archive's loss (open)](bug-W302-an-old-tombstone-hides-an-archives-loss.md)
+- [W302: an old tombstone hides an archive's loss](bug-W302-an-old-tombstone-hides-an-archives-loss.md)
+- [W422: an archive denied a lost block that its feed did not name](bug-W422-an-archive-denies-what-its-feed-does-not-name.md)
+- [W423: the feed passed blocks that spread after its node went away](bug-W423-a-straggler-expires-in-an-absence.md)
+- [W424: blocks that expired unheard raised no `lagged`](bug-W424-no-lagged-after-a-long-absence.md)
+- [W425: followers passed blocks that spread just before they expired](bug-W425-followers-miss-a-straggler.md)
+- [W426: a restarted node had no set for a true certificate](bug-W426-no-set-after-a-restart.md)
+- [W430: a host that was cut off denied blocks that its spare had confirmed](bug-W430-a-cut-off-host-denies-its-spares-blocks.md)
+- [W431: with told slots, the feed of a node with no links reported no outage](bug-W431-a-standbys-feed-is-idle.md)
+- [W433: a follower whose upstreams were gone reported no outage](bug-W433-a-follower-without-upstreams-reports-no-outage.md)
+- [W434: on an outrun chain, the feed passed the blocks at the edge of the retention](bug-W434-a-hole-at-the-edge-of-an-outrun-retention.md)
+- [W435: an archive that is emptied while it runs denies a supply after its next start (open)](bug-W435-an-archive-is-emptied-while-it-runs.md)
+- [W460: replayed tips counted as fresh](bug-W460-replayed-tips-count-as-fresh.md)
+- [W463: a follower listed no past slot while an upstream was down](bug-W463-no-lists-while-an-upstream-is-down.md)
+- [W466: a roster that all installed late rewrote the past (open for restarts)](bug-W466-a-late-roster-rewrites-the-past.md)
+- [W490: a slot that was told late revived a deleted header](bug-W490-a-late-slot-revives-a-deleted-header.md)
+- [W510: among many, validators pass blocks that spread just before they expire](bug-W510-validators-pass-stragglers.md)
+- [W511: a host that yields lists no chunks of blocks that its spare has confirmed](bug-W511-a-yielding-host-denies-custody.md)
 - [C160: a follower did not find an upstream that was back at its roster address](bug-C160-an-upstream-back-at-its-roster-address.md)
 - [C161: a follower never found an upstream whose first host stood by](bug-C161-an-upstream-that-had-failed-over.md)
 - [C162: a number in `other_followers` kept newcomers out of a public network](bug-C162-a-number-of-followers-ended-brief-visits.md)
-- [C163: a moved relay of the second tier is never found (open)](bug-C163-a-moved-relay-of-the-second-tier.md)
-- [C164: an address that was down at its first probes is found minutes late (open)](bug-C164-probes-back-off-for-minutes.md)
+- [C163: a moved relay of the second tier was never found](bug-C163-a-moved-relay-of-the-second-tier.md)
+- [C164: an address that was down at its first probes was found minutes late](bug-C164-probes-back-off-for-minutes.md)
 - [C165: an archive deleted nothing beside a leaver whose chain had stopped](bug-C165-a-stopped-upstream-held-an-archive.md)
 - [C166: an emptied node never called a withheld block missing](bug-C166-a-withheld-block-got-no-answer-after-a-refill.md)
 - [C170: supplies were refused after a lowered retention](bug-C170-earlier-supplies-fill-the-room.md)
@@ -1295,16 +1330,37 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [C210: in short slots, blocks got no certificate while one validator signed no receipt](bug-C210-no-certificates-beside-a-drain.md)
 - [C211: followers on bulletins cost validators their turns](bug-C211-followers-cost-validators-their-turns.md)
 - [C212: a long log of bulletins was never passed on](bug-C212-a-long-log-is-never-passed-on.md)
-- [C213: a backlog of small blocks comes at under 100 a second (open)](bug-C213-a-backlog-of-small-blocks-is-slow.md)
+- [C213: a backlog of small blocks comes at under 100 a second](bug-C213-a-backlog-of-small-blocks-is-slow.md)
 - [C214: two peers with backlogs declined each other's messages while pieces flowed](bug-C214-two-full-links-decline-each-other.md)
 - [C215: a follower that could be dialled became a relay late](bug-C215-a-reachable-follower-relays-late.md)
 - [C216: over 2,048 concurrent calls cut each other off](bug-C216-calls-cut-each-other-off.md)
-- [C217: a stream that fails while it is finished is not withdrawn (open)](bug-C217-a-failed-finish-is-not-withdrawn.md)
+- [C217: a stream that fails while it is finished is not withdrawn (partly open)](bug-C217-a-failed-finish-is-not-withdrawn.md)
 - [C218: a reload during a stall of the disk dropped the new epoch](bug-C218-a-reload-in-a-stall-is-dropped.md)
 - [C219: verifying a certificate never ended while reads hung](bug-C219-verifying-waits-for-hung-reads.md)
-- [C220: a block with items is late if the chain passes three slots while it travels (open)](bug-C220-items-in-passed-slots-are-late.md)
+- [C220: a block with items is late if the chain passes three slots while it travels](bug-C220-items-in-passed-slots-are-late.md)
 - [C221: the followers of a busy proposer starved](bug-C221-followers-of-a-busy-proposer-starve.md)
 - [C222: a dead proposer costs a few validators over 200 links (open)](bug-C222-a-dead-proposer-costs-more-links.md)
+- [C400: the last node to stop under format 5 waits 22 s after the upgrade (open)](bug-C400-the-last-to-stop-under-format-5-waits.md)
+- [C401: a new validator behind NAT signs nothing while one with an address is down](bug-C401-a-first-host-behind-nat-waits.md)
+- [C402: a restart before a wipe loses the told slot](bug-C402-a-restart-before-a-wipe-loses-the-slot.md)
+- [C403: a restart of all active nodes beside advertising spares stops one key (open)](bug-C403-all-active-nodes-restart-beside-spares.md)
+- [C427: one read that hung held up all others](bug-C427-a-hung-read-holds-up-the-others.md)
+- [C429: the feed of a joiner or a leaver was 10 s late](bug-C429-an-outsiders-feed-is-late.md)
+- [C442: a wiped node's feed gives no block while it refills (narrowed)](bug-C442-a-wiped-nodes-feed-waits.md)
+- [C443: in short slots, the blocks of an absence's last 3 s are gaps, and then late](bug-C443-the-end-of-an-absence-is-gaps.md)
+- [C446: one header with no block stops the feed of a joiner or leaver](bug-C446-one-header-stops-an-outsiders-feed.md)
+- [C461: a child could have a relay write out its sets again and again](bug-C461-a-child-has-sets-written-again.md)
+- [C462: one host could spend all of a sentry's signature checks](bug-C462-one-host-spends-a-sentrys-checks.md)
+- [C468: a second `swell guard init` lost the key's enrolment](bug-C468-a-second-guard-init-loses-the-enrolment.md)
+- [C493: a certified third root is listed late (open)](bug-C493-a-certified-third-root-is-listed-late.md)
+- [C510: a rolling restart leaves keys with spares that nobody can dial](bug-C510-a-rolling-restart-leaves-keys-out-of-reach.md)
+- [C511: a clean handover needs more than a quorum](bug-C511-a-handover-needs-more-than-a-quorum.md)
+- [C512: a clean restart waits 20 s after other keys' takeovers](bug-C512-a-restart-waits-after-others-takeovers.md)
+- [C513: a spare that was left draining stops its key](bug-C513-a-draining-spare-stops-its-key.md)
+- [C514: while CometBFT stands still, a wiped sidecar gets no sets](bug-C514-a-wiped-sidecar-in-a-halt.md)
+- [C515: CometBFT halts for good if every Swell disk is lost after a vote](bug-C515-every-swell-disk-is-lost-after-a-vote.md)
+- [C516: with very frequent sets, repair fills a proposer's upkeep and nodes stay unready (open)](bug-C516-records-fill-the-upkeep.md)
+- [C517: a relayed setup makes a node doubt a true past set](bug-C517-a-relayed-setup-contests-a-set.md)
 - [O45: a leaver that had fetched blocks could not be drained](bug-O45-a-leaver-cannot-be-drained.md)
 - [O50: the shipped container keeps both guard files on one volume](bug-O50-both-guard-files-on-one-volume.md)
 - [O51: every hot spare raises `SwellNoBlocks`](bug-O51-a-spare-raises-no-blocks.md)
@@ -1318,9 +1374,19 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [O59: a cut-off proposer's stop runs into the watchdog](bug-O59-a-stop-runs-into-the-watchdog.md)
 - [O75: a set that one node had listed was refused by another](bug-O75-a-listed-set-is-refused.md)
 - [O76: a node that was away refused the 17th set that had begun](bug-O76-seventeen-begun-sets-are-refused.md)
-- [O77: a retained block of an outrun slot cannot be published again (open)](bug-O77-an-outrun-block-cannot-be-published-again.md)
+- [O77: a retained block of an outrun slot cannot be published again](bug-O77-an-outrun-block-cannot-be-published-again.md)
 - [O78: a command over the Unix socket failed when it was stopped and continued](bug-O78-a-paused-command-fails.md)
 - [O79: one entry's region made each change rewrite the earlier epochs](bug-O79-a-region-rewrites-the-roster.md)
 - [O80: a slow save brings deleted validator sets back](bug-O80-a-slow-save-brings-deleted-sets-back.md)
 - [O81: the tests' waits for custody took no "ask again"](bug-O81-waits-for-custody-took-no-ask-again.md)
+- [O82: a trial expects a wiped proposer's next slot](bug-O82-a-trial-expects-a-wiped-proposers-next-slot.md)
+- [O428: a leaver's drain waited for a supplied block that it had only fetched](bug-O428-a-leaver-waits-for-a-fetched-supply.md)
+- [O464: a follower said `ahead` or `no_upstream` falsely](bug-O464-false-reasons-at-a-follower.md)
+- [O465: settings with no effect got no refusal](bug-O465-settings-with-no-effect.md)
+- [O467: a longer `slot_ms` stopped a chain whose nodes were all ready](bug-O467-a-longer-slot-stops-a-ready-chain.md)
+- [O491: the DAG example waited for a turn that was lost](bug-O491-the-dag-example-waits-for-a-lost-turn.md)
+- [O510: a joiner's or leaver's gets count as late deliveries](bug-O510-an-outsiders-gets-count-as-late.md)
+- [O511: `SwellOwnBlockNotDispersed` fires on healthy networks](bug-O511-a-critical-alert-on-healthy-networks.md)
+- [O512: a spare calls another spare active](bug-O512-a-spare-calls-another-spare-active.md)
+- [O513: a set with computed turns is called damaged at each restart](bug-O513-a-computed-set-is-called-damaged.md)
 - [Two scenarios that fail since the claims](bug-two-scenarios-that-the-claims-drew-anew.md)
