@@ -56,6 +56,33 @@ def test_a_restored_guard_volume_inherits_no_mark(network, trigger):
     assert not signs_again(net)
 
 
+@pytest.mark.bug("S510")
+@pytest.mark.parametrize("loss", ["emptied", "restored"])
+def test_a_stopped_nodes_snapshot_inherits_no_mark_beside_another_directory(network, trigger, loss):
+    """The start after the snapshot finds no record of the stop. In the control it does."""
+    net, image, guard = with_guard_volume(network)
+    backup = net[0].disk.back_up()
+    net[0].stop()
+    run("umount", guard)
+    snapshot = shutil.copy(image, f"{image}.snapshot")
+    run("mount", "-o", "loop", image, guard)
+    if trigger:
+        net[0].disk.wipe() if loss == "emptied" else net[0].disk.restore(backup)
+    net[0].start().advance(4)
+    net.wait_ready()
+    net.advance(9)
+    time.sleep(1)
+    sign_alone_and_crash(net, 10)
+    run("umount", guard)
+    run("mount", "-o", "loop", snapshot, guard)
+    net[0].disk.wipe()
+    net[0].start()
+    net.advance(10)
+    assert not net[0].insist(10, block(), 8)
+    net.advance(20)
+    assert net[0].insist(20, block(), 30)
+
+
 @pytest.mark.bug("S71")
 @pytest.mark.seconds(30)
 def test_a_detached_guard_volume_frees_no_signed_slot(network, trigger):

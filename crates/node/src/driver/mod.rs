@@ -170,7 +170,7 @@ impl Driver {
             }
             std::thread::sleep(STOP_POLL);
         };
-        guards.files.release_early(&store);
+        guards.files.close(&store);
         drop(store);
         refusal.map_or(Ok(()), Err)
     }

@@ -144,8 +144,11 @@ impl GuardFiles {
     }
 
     /// Frees the slots that were only reserved early. If this fails, the next process loses that turn.
-    pub fn release_early(&self, store: &Store) {
+    ///
+    /// The second file then gives up its name. A snapshot of it inherits no marks, whatever data directory the next start has.
+    pub fn close(&self, store: &Store) {
         self.in_both(|| Ok(store.guard().release_early()?), SecondGuard::release_early).ok();
+        self.second.iter().for_each(|it| it.forget_name());
     }
 
     /// Runs the two at once, so that a block waits for one sync. With no thread to spare, they take turns.
