@@ -102,3 +102,28 @@ def test_a_restart_with_a_late_epoch_denies_no_certified_block(network, trigger)
     for node in net:
         node.restart()
     assert not list(denials(net.wait_ready()[0], blocks))
+
+
+@pytest.mark.bug("W512")
+@pytest.mark.open
+@pytest.mark.seconds(25)
+def test_a_reload_on_the_side_of_a_partition_that_lacks_the_block(network, trigger):
+    """In the control all reload after the partition."""
+    net = network(7, "--told-slots", "--schedule", 0).start()
+    net.advance(4)
+    net.wait_ready()[0].publish(4, block(1000))
+    net.advance(5)
+    time.sleep(1)
+    with net.links.partition(net[:4], net[4:]):
+        reply = require(net[0].insist(5, block(1000), 30, wait="dispersed"), "no certificate")
+        run(net.build, "roster", "change", net.roster.path, "--at-slot", 5, "--schedule", 1)
+        if trigger:
+            for node in net:
+                node.reload()
+            time.sleep(2)
+    if not trigger:
+        time.sleep(8)
+        for node in net:
+            node.reload()
+    time.sleep(10)
+    assert not [it for it in net if list(denials(it, [(5, reply.root, reply["certificate"])]))]

@@ -5,7 +5,7 @@ import time
 import pytest
 
 from regressions.feed.test_outages import follow, has_line
-from regressions.signing.twins import TOLD, begin, stands_by, start_spare
+from regressions.signing.twins import TOLD, begin, stands_by, start_spare, wait_standby
 from regressions.steps import by_clock, in_a_loop, walk
 from rig import block, happens, require, until
 
@@ -83,3 +83,24 @@ def test_a_host_that_yields_denies_no_block_that_its_spare_has_confirmed(network
             signed.append(reply.root)
     require(not trigger or "leaves its key" in host.log(), "the host keeps its key")
     assert signed and not denied
+
+
+@pytest.mark.bug("W513")
+@pytest.mark.open
+@pytest.mark.seconds(25)
+def test_a_host_with_a_quorum_denies_nothing_that_its_spare_confirms(network, trigger):
+    """A partition leaves two spares with the proposer. In the control they are with their twins."""
+    net = begin(network(4, "--told-slots", "--schedule", 0), slot=4)
+    spares = [net.add_spare(it) for it in net[1:3]]
+    for spare in spares:
+        spare.configure(advertise=[spare.address])
+        spare.start().advance(4)
+        wait_standby(spare)
+    time.sleep(2)
+    net.advance(5)
+    time.sleep(1)
+    sides = ([net[0], *spares], net[1:4]) if trigger else ([net[0], net[3]], [*net[1:3], *spares])
+    with net.links.partition(*sides):
+        reply = net[0].offer(5, block(), wait="dispersed", timeout_ms=30_000 if trigger else 5000)
+        signers = {it["signer"] for it in reply["certificate"]["receipts"]} if reply else ()
+        assert not [it for it in net[1:3] if it.key in signers and it.custody(reply.root) == 0]
