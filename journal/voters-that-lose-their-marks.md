@@ -31,6 +31,7 @@ An unchecked vote differs only in its tag. So a launch and a restart send packet
 - **Judging only when the key is regained.** With etcd, a twin can take the key and die while the first host's grants still last. A new holder that over a third of the stake names now opens the gap too.
 - **Being unready in the voters' gaps.** A random history wiped most nodes at once, and its chain waited for them to be ready. With told slots a node is now ready, as it is beside a slot that is taken.
 - **Heeding every gap.** In `faults/stampede.toml` half lose their disks at once, and a turn was lost. A key's first process that has never lost the key has no rival whose marks could be lost, so it now passes over closed gaps. After a restart it cannot know that.
+- **Counting every peer's denial.** A new disk and a peer that had been down outvoted the one that knew of a restore ([S409](bugs/bug-S409-one-peer-knows-of-a-restore.md)). A peer that has changed its disk now abstains.
 - **Copying at the next tick.** An operator's script took the next node down as soon as the wiped one was ready, before any copy had come. A node is now ready only after its first copies.
 - **Presuming claims for a holder that had long been replaced.** A voter that had missed a move cost the new host its slot. It now drops the presumption if the claimant's past accounts for that holder.
 - **Needing 70% for a key's first host.** That closed the row for peers behind NAT among six, and broke the required test that a key signs while its two peers with addresses are down. Only a quorum of one peer is refused now.
@@ -62,6 +63,7 @@ In each row, the process that is about to sign sees the same in two runs. It mus
 |---|---|---|
 | a network is launched, with one of four down | three of four have lost their disks, and the fourth is away | a launch would need every validator, against the 30% |
 | a voter restarts after a crash | it is a snapshot of its last process, and the key has moved since | every crash would open a gap, and a power cut would halt a chain that tells its slots |
+| B restarts, and C is down, or lies | B was restored, and only C knows. If C says so, B was restored in place, and A and D have records as old as the backup | a gap at every restart with one down, or on one peer's word. A liar would then cost turns at each restart |
 | A crashes in a told slot, and starts again | it is a snapshot from before a block that nobody shows, or a clone at its address | a claim to the block's hash, at a round trip and a sync for each block; or the loss of the slot at each crash, which halts a chain with no timeout. A snapshot from before any block that peers do show is now found |
 | of four, D is down, and B and C vote | C lies, or is promoted while its other host runs | none: with one of four down, quorums share one voter |
 | a key's peers with addresses are down, or it is rich | its twin has those peers | none within the 30%: both quorums are 70% of the validators or of the stake |

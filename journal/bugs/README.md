@@ -1198,7 +1198,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [S406: spares that were once active sign again at an upgrade from format 4](bug-S406-upgraded-spares-that-were-active.md)
 - [S407: an old snapshot of a running node inherits its later marks](bug-S407-an-old-snapshot-inherits-marks.md)
 - [S408: a vote counts although its voter has a later set](bug-S408-a-vote-under-another-set.md)
-- [S409: a restored voter opens no gap if only one peer of three can tell it (open)](bug-S409-one-peer-knows-of-a-restore.md)
+- [S409: a restored voter opens no gap if only one peer of three can tell it](bug-S409-one-peer-knows-of-a-restore.md)
 - [L73: an archive deleted the blocks whose headers it could not judge](bug-L73-an-archive-deleted-unjudged-blocks.md)
 - [L74: one start without `--keep-slots` deleted an archive](bug-L74-a-start-without-keep-slots.md)
 - [L75: a wrong clock emptied an archive, though an upstream had the right one](bug-L75-a-wrong-clock-emptied-an-archive.md)

@@ -8,7 +8,6 @@ from regressions.signing.twins import TOLD, begin
 from rig import Fault, block, require
 
 
-@pytest.mark.open
 @pytest.mark.nightly
 @pytest.mark.bug("S409")
 @pytest.mark.parametrize("in_place", [False, True])

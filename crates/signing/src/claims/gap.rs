@@ -18,6 +18,7 @@ use swell_types::wire::claims::{GapRecord, Mark, Unchecked};
 use swell_types::wire::grants::{Offer, ProcessId, Rival, Terms};
 use swell_types::{PeerId, Slot};
 
+use super::alibi::Alibi;
 use crate::grants::taken;
 
 /// The end of a gap that is open.
@@ -31,6 +32,8 @@ pub(crate) struct Gap {
     has_rival_host: bool,
     /// What each peer has said of the key's last holder, since this process last had the key.
     reports: BTreeMap<PeerId, LastHolder>,
+    /// Whose reports of no other disk count. It is of use until the gap first opens, or the key is lost.
+    pub alibi: Alibi,
     /// Each peer's latest grant, and those that have been judged. A peer repeats one until it hears that this process has won.
     offers: BTreeMap<PeerId, Offer>,
     judged: BTreeMap<PeerId, Offer>,
@@ -121,6 +124,7 @@ impl Gap {
     /// Another disk votes for this key, or has done so.
     pub fn open(&mut self) {
         (self.extent, self.may_follow_other) = (Extent::Open, true);
+        self.alibi = Alibi::default();
     }
 
     /// Takes a peer's answer to this process's request for its own key. `is_own` knows this disk's processes. A disk that
@@ -168,10 +172,16 @@ impl Gap {
         named.filter(|it| !self.accounted.contains(it.1)).map(|it| *it.0)
     }
 
-    /// True if at least half of the reports say so much. One liar among three thus opens no gap.
-    fn is_reported(&self, least: LastHolder) -> bool {
+    /// True if at least half of the reports say so much, without the denials of peers that abstain. One liar among three
+    /// thus opens no gap at a plain restart.
+    fn is_reported(&self, least: LastHolder, abstains: impl Fn(PeerId) -> bool) -> bool {
         let count = self.reports.values().filter(|&&it| it >= least).count();
-        count > 0 && 2 * count >= self.reports.len()
+        let denials = self.reports.iter().filter(|it| *it.1 < least && !abstains(*it.0));
+        count > 0 && count >= denials.count()
+    }
+
+    fn is_other_disk_reported(&self) -> bool {
+        self.is_reported(LastHolder::Ended, |it| self.alibi.abstains(it))
     }
 
     fn has_any_report(&self) -> bool {
@@ -186,8 +196,13 @@ impl Gap {
                 (self.phase, self.may_follow_other) = (Phase::WithoutKey, true);
                 self.judged.append(&mut self.offers);
                 self.reports.clear();
+                self.alibi = Alibi::default();
             }
-            Phase::WithKey if facts.has_had_new_holder => {
+            // The report that decides, or the claim of a peer that abstains, may come after the judgement.
+            Phase::WithKey
+                if facts.has_had_new_holder
+                    || (self.alibi.is_weakened() && self.is_other_disk_reported()) =>
+            {
                 self.open();
                 self.judge(facts);
             }
@@ -212,7 +227,7 @@ impl Gap {
     /// This process has just got its key.
     fn judge(&mut self, facts: Facts) {
         let is_new = self.extent == Extent::Undecided;
-        if self.is_reported(LastHolder::Ended)
+        if self.is_other_disk_reported()
             || (self.phase == Phase::Unchecked && facts.is_other_disk_proven)
             || (is_new && facts.is_late && self.has_any_report())
         {
@@ -220,7 +235,9 @@ impl Gap {
         } else if is_new {
             self.extent = Extent::None;
         }
-        self.has_rival_host |= facts.has_met_twin || self.is_reported(LastHolder::MayRun);
+        // Nobody abstains here. A rival host keeps the gap open, and one liar must not do that.
+        self.has_rival_host |=
+            facts.has_met_twin || self.is_reported(LastHolder::MayRun, |_| false);
         self.accounted = self.named.values().copied().collect();
         self.phase = Phase::WithKey;
     }

@@ -18,6 +18,7 @@
 //! A slot can be signed one slot early, so the claim goes out a slot before a known turn, and no block waits for it.
 //! A linked voter whose release lacks [`Feature::CLAIMS`] counts as a vote, and its grant is then the only check.
 
+mod alibi;
 mod dials;
 pub(crate) mod gap;
 mod presumed;

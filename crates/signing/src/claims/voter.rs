@@ -11,6 +11,7 @@ use swell_types::wire::grants::{Claim, GrantFile, MAX_GRANTS, ProcessId, TwinMar
 use swell_types::wire::signing::Signing;
 use swell_types::{Config, Membership, PeerId, PublicKey, Slot, Time};
 
+use super::alibi::Alibi;
 use super::gap::{Gap, OPEN};
 use super::presumed::Presumed;
 use super::refill::Refill;
@@ -52,6 +53,7 @@ impl Voter {
     pub fn on_start(&mut self, file: Option<&GrantFile>, config: &Config) {
         let Some(file) = file else { return self.gap.on_new_disk() };
         self.gap.on_read(GapRecord::of(&file.marks.0), file.twin == TwinMark::Met);
+        self.gap.alibi = Alibi::of(file, config);
         if file.processes.0.first().is_none_or(|it| it.directory.is_none()) {
             return;
         } else if file.is_copy(config) {

@@ -214,6 +214,7 @@ impl Grantor {
             is_heir: claim.ancestors.0.iter().any(|it| Some(it.0) == holder),
             waiting: Vec::new(),
         };
+        self.voter.gap.alibi.on_claim(peer, &key, claim);
         let is_first = !self.askers.contains_key(&peer);
         // The key has moved while this node was down, and its new disk knows what the last holder has signed.
         let is_outdated = |it: &Grant| {

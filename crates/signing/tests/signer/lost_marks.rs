@@ -274,3 +274,97 @@ fn a_restart_beside_a_silent_spare_withholds_no_vote_while_most_with_addresses_a
     net.begin(20);
     assert!(net.first_signed(3).is_some());
 }
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Restore {
+    is_copy: bool,
+    follows_stop: bool,
+    /// Node 0 is restored in place too, and not emptied.
+    is_key_restored: bool,
+    is_witness_down: bool,
+}
+
+impl Restore {
+    /// Node 0 signs slot 20 and loses that, and validator 2 is restored. Validator 3 has been down since before the backup, so
+    /// only validator 1 knows of a later process. Gives the first slot that node 0 signs then.
+    fn first_signed(self) -> Option<Slot> {
+        let mut net = launched(4, false);
+        net.isolate(3);
+        let [key, mut backup] = [0, 2].map(|index| {
+            net.stop(index);
+            net.nodes[index].clone()
+        });
+        [0, 2].into_iter().for_each(|index| net.restart(index));
+        net.link_all(0..3);
+        net.run(10.0);
+        signs_with_bare_majority(&mut net);
+        if self.follows_stop {
+            net.stop(2);
+        }
+        backup.grants.iter_mut().filter(|_| self.is_copy).for_each(|it| it.origin = [1; 4]);
+        net.start_with(2, Some(&backup));
+        start_again_by_votes_alone(&mut net);
+        if self.is_key_restored {
+            net.start_with(0, Some(&key));
+        }
+        net.link_all([0, 2, 3]);
+        if !self.is_witness_down {
+            net.link(1, [2, 3]);
+        }
+        net.run(30.0);
+        net.first_signed(6)
+    }
+}
+
+#[test]
+fn a_restored_voter_frees_no_slot_though_only_one_peer_knows_of_its_later_process() {
+    for (is_copy, is_key_restored) in [(false, false), (true, false), (true, true)] {
+        for follows_stop in [false, true] {
+            let restore = Restore { is_copy, follows_stop, is_key_restored, ..Restore::default() };
+            assert_eq!(restore.first_signed(), Some(22), "{restore:?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "it would sign again")]
+fn known_issue_a_restore_that_no_peer_in_reach_knows_of_frees_no_slot() {
+    let restore = Restore { is_witness_down: true, ..Restore::default() };
+    assert_ne!(restore.first_signed(), Some(20), "it would sign again");
+}
+
+#[test]
+#[should_panic(expected = "it would sign again")]
+fn known_issue_a_restore_in_place_that_most_peers_deny_frees_no_slot() {
+    let restore = Restore { is_key_restored: true, ..Restore::default() };
+    assert_ne!(restore.first_signed(), Some(20), "it would sign again");
+}
+
+/// The liar gives no vote and no copy, so node 0 needs validator 2.
+#[test]
+fn one_liar_costs_turns_only_if_a_peer_has_changed_its_disk_during_a_restart() {
+    use wire::grants::Terms;
+    let mut net = launched(4, false);
+    net.tamper = Box::new(|from, message| match message {
+        Signing::Answer { .. } | Signing::Terms { .. } | Signing::Claim { .. } => {}
+        Signing::Ask { .. } | Signing::Confirmed { .. } => {}
+        _ if from == 3 => *message = Signing::Kept,
+        _ => {}
+    });
+    let lie = Terms::Held { process: [7; 8], left_in: 10, is_guarded: false };
+    for (slot, is_wiped, first) in [(20, false, 20), (30, true, 34), (40, false, 40)] {
+        net.begin(slot);
+        net.stop(2);
+        net.restart(2);
+        if is_wiped {
+            net.stop(0);
+            net.start_with(0, None);
+        }
+        net.begin(slot);
+        net.link_all(0..4);
+        net.report(2, Report::Message(PeerId(3), Box::new(Signing::Terms { terms: lie }.into())));
+        net.run(30.0);
+        assert_eq!(net.first_signed(6), Some(first));
+        assert!(!net.nodes[2].signer.withholds_votes());
+    }
+}
