@@ -44,15 +44,30 @@ def _has_outlived(history, start, call):
     return history.highest_slot(rules, until) >= rules.first_slot_without(call["slot"])
 
 
+def _binds(history, start, call):
+    """Whether this process's retention was that of the call's node, or of every validator."""
+    if start["node"] == call["node"]:
+        return True
+    processes = history.processes(0, min(history.end_of(start), call["end"]))
+    members = {it["key"] for one in start["sets"] for it in one.get("validators", [])}
+    retained = history.rules_of(start).retained
+    agreed = {it["key"] for it in processes if history.rules_of(it).retained <= retained}
+    return members & {it["key"] for it in processes} <= agreed
+
+
 def expired_needs_a_named_old_slot(history):
-    """A raised retention brings back no slot that has expired under the shorter one."""
+    """A raised retention brings back no slot that has expired under the shorter one. A retention
+    that only some peers had shortens no other node's."""
     for call in history.answers():
         if "expired" not in (call.get("error"), call["said"].get("verdict")):
             continue
         history.tally["expired"] += 1
         if call["slot"] is None:
             yield call, "the call names no slot"
-        elif not any(_has_outlived(history, it, call) for it in history.processes(0, call["end"])):
+        elif not any(
+            _has_outlived(history, it, call) and _binds(history, it, call)
+            for it in history.processes(0, call["end"])
+        ):
             yield call, "the slot is retained"
 
 

@@ -1,5 +1,7 @@
 """A certificate shows that validators with over a third of the stake hold a block."""
 
+from collections import defaultdict
+
 from .history import process_of
 
 
@@ -11,23 +13,53 @@ def _stakes(validators):
     return tuple((it["key"], it["stake"]) for it in validators.get("validators", []))
 
 
-def _possible_stakes(history, call, slot):
-    """Those of each set by which the call's process may judge this slot: any that a node was given,
-    unless this process had a later one. A reload may withdraw a set."""
+def _begun(history, slot):
+    return [(entry, it) for entry, it in history.sets if _first_slot(it) <= slot]
+
+
+def _own_first_slot(history, call, slot):
+    """That of the latest set up to this slot which the call's process surely had, or else -1.
+    A reload may withdraw a set."""
     process = process_of(call)
-    begun = [(entry, it) for entry, it in history.sets if _first_slot(it) <= slot]
     reloads = [it for it in history.of("reload") if process_of(it) == process]
     since = max((it["t"] for it in reloads if it["t"] < call["end"]), default=0)
     own = [
         _first_slot(it)
-        for entry, it in begun
+        for entry, it in _begun(history, slot)
         if process_of(entry) == process
         and since <= entry["t"] <= entry["end"] < call["t"]
         and entry["kind"] != "reload"
         and entry.get("status", 204) == 204
     ]
-    latest = max(own, default=0)
-    return {_stakes(it) for _, it in begun if _first_slot(it) >= latest}
+    return max(own, default=-1)
+
+
+def _possible_stakes(history, call, slot):
+    """Those of each set by which the call's process may judge this slot: any that a node was given,
+    unless this process had a later one."""
+    latest = _own_first_slot(history, call, slot)
+    return {_stakes(it) for _, it in _begun(history, slot) if _first_slot(it) >= latest}
+
+
+def _has_the_slots_set(history, call, slot):
+    """Whether the call's process had the slot's set, and no other has taken that one's place."""
+    begun = [it for _, it in _begun(history, slot)]
+    first = max(map(_first_slot, begun), default=0)
+    drafts = {str(it.get("validators")) for it in begun if _first_slot(it) == first}
+    is_own = _own_first_slot(history, call, slot) == first
+    return is_own and len(drafts) == 1 and not _is_withdrawn(history, first, call["end"])
+
+
+def _is_withdrawn(history, first, by):
+    """Whether a node has been given a roster that goes on with an earlier set in place of this."""
+    filed = defaultdict(set)
+    for entry in sorted(history.of("start", "reload"), key=lambda it: it["t"]):
+        firsts = {_first_slot(it) for it in entry.get("sets", [])}
+        is_dropped = first in filed[entry["node"]] - firsts and min(firsts, default=first) < first
+        if is_dropped and entry["t"] < by:
+            return True
+        filed[entry["node"]] |= firsts
+    return False
 
 
 def _signers(certificate, stakes):
@@ -71,21 +103,25 @@ def _may_doubt_its_set(history, call):
 
 
 def certificates_have_a_third_and_verify(history):
-    """Where sets differ, a node that lacks one may refuse a true certificate, or its own."""
+    """Where sets differ, a refusal is excused if the node or the maker lacks the slot's set."""
     made = []
     for call, certificate in _made(history):
         history.tally["certificates"] += 1
-        made.append(certificate)
+        made.append((call, certificate))
         sets = _possible_stakes(history, call, certificate["header"]["slot"])
         if not any(_has_a_third(certificate, it) for it in sets):
             yield call, "its signers hold a third at most"
     has_one_set = len({str(it.get("validators")) for _, it in history.sets}) == 1
-    for call in history.answers("verify") if has_one_set else []:
+    for call in history.answers("verify"):
         history.tally["verified"] += call["status"] == 200
-        if (
-            call["status"] in (None, 200, 429, 503)
-            or call["query"]
-            or call.get("asked") not in made
+        if call["status"] in (None, 200, 429, 503) or call["query"]:
+            continue
+        if not (makers := [maker for maker, it in made if it == call.get("asked")]):
+            continue
+        slot = call["asked"]["header"]["slot"]
+        if not has_one_set and not (
+            _has_the_slots_set(history, call, slot)
+            and any(_has_the_slots_set(history, it, slot) for it in makers)
         ):
             continue
         if call["error"] != "no_validator_set" or not _may_doubt_its_set(history, call):

@@ -21,6 +21,15 @@ def _omits(call, root, slot, proposer):
     return call["status"] == 404 or said["slot"] < slot
 
 
+def _unconfirmed_offers(history):
+    """The digests that may have been signed though their client got no root, by slot."""
+    offered = defaultdict(set)
+    for call in history.calls("publish", "write_stream"):
+        if call.get("sent") and (call["status"] is None or call.get("error") == "not_dispersed"):
+            offered[call["slot"]].add(call["sent"])
+    return offered
+
+
 def a_held_header_is_never_omitted(history):
     """A process holds what it has shown. A disk holds the headers of its receipts."""
     shown, owed, signed = defaultdict(dict), defaultdict(list), set()
@@ -29,9 +38,19 @@ def a_held_header_is_never_omitted(history):
         signed.add(named[:2])
         for subject in named[:2]:
             shown[process_of(entry), subject].setdefault(named, entry["end"])
+    digests = {root: digest for _, root, digest in roots_and_digests(history)}
+    offered = _unconfirmed_offers(history)
+    supplied = {it["said"]["root"] for it in history.successes("supply")}
+    known = supplied | {root for root, _ in signed}
+
+    def came_with_a_header(debt):
+        """A block that was fetched by its root has a receipt, and no header."""
+        sent = set() if debt.root in known or history.liars else offered[debt.slot]
+        is_offered = digests[debt.root] in sent if debt.root in digests else bool(sent)
+        return is_offered or (debt.root, debt.slot) in signed
+
     for debts in debts_by_root(history).values():
-        # A block that was fetched by its root has a receipt, and no header.
-        for debt in (it for it in debts if (it.root, it.slot) in signed):
+        for debt in filter(came_with_a_header, debts):
             for subject in (debt.root, debt.slot) if debt.chunks and not debt.twins else ():
                 owed[debt.node, subject].append(debt)
     for call in history.answers("header", "list", "get"):

@@ -298,6 +298,13 @@ def a_slot_expires_by_the_retention_before_a_raise(f):
     _raise_the_retention(f, 50)
 
 
+@caught_by("expired_needs_a_named_old_slot")
+def a_slot_expires_by_a_peers_shorter_retention(f):
+    f.restart(1, retained_slots=10)
+    f.add(f.last("advance"), path="/v1/slots/50")
+    f.refuse(f.last("list"), "expired", node=3)
+
+
 @caught_by("calls_end_in_time")
 def a_reader_hangs(f):
     f.add(f.last("read_stream"), seconds=7, query={"timeout_ms": "1000"}, slices=2)
@@ -374,6 +381,15 @@ def a_shown_header_goes_missing(f):
 def a_restart_forgets_the_header_of_a_receipt(f):
     f.restart(3)
     _unheard(f, run=2)
+
+
+@caught_by("a_held_header_is_never_omitted")
+def every_node_omits_the_header_of_a_receipt(f):
+    f.add(f.last("advance"), path="/v1/slots/3")
+    f.refuse(f.last("publish"), "not_dispersed", 504, path="/v1/slots/3/block", sent="other:1")
+    custody = next(it for it in f.entries if it.get("event", {}).get("receipt"))
+    f.add(custody)["event"].update(root=OTHER_ROOT, slot=3)
+    _unheard(f, node=custody["node"], path="/v1/slots/3/blocks")["said"]["slot"] = 3
 
 
 @caught_by(None)
@@ -463,6 +479,25 @@ def a_certificate_goes_by_the_set_before(f):
 def _give(f, like, **fields):
     asked = next(it for it in f.entries if it["kind"] == "start")["sets"][0] | fields
     f.add(like, path="/v1/epochs", asked=asked, said={}, status=204)
+
+
+def _refuse_beside_other_stakes(f, first_slot):
+    """Only the proposer is given the second set."""
+    publish = f.last("publish")
+    validators = next(it for it in f.entries if it["kind"] == "start")["sets"][0]["validators"]
+    _give(f, publish, first_slot=first_slot, validators=[it | {"stake": 7} for it in validators])
+    asked, path = f.add(publish)["said"]["certificate"], "/v1/certificates/verify"
+    f.refuse(publish, "bad_certificate", 422, path=path, asked=asked, query={}, node=1)
+
+
+@caught_by("certificates_have_a_third_and_verify")
+def a_certificate_is_refused_before_a_set_of_other_stakes(f):
+    _refuse_beside_other_stakes(f, 10)
+
+
+@caught_by(None)
+def a_certificate_is_refused_by_a_node_that_lacks_its_set(f):
+    _refuse_beside_other_stakes(f, 1)
 
 
 def _lacks_set(f, slot, **first_set):
