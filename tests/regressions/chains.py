@@ -38,12 +38,12 @@ def resume(net, slot, nodes=None, retained=None):
     ready(*nodes or net.running)
 
 
-def settled(follower):
-    """Waits until it is ready, or says that it lacks a retained set, which keeps it unready."""
+def settled(follower, lacks_set):
+    """Waits until it is ready. One that lacks a retained set must say that instead."""
 
     def is_settled():
         reply = follower.readiness()
-        return reply or (reply.json or {}).get("reason") == "lacks_set"
+        return (reply.json or {}).get("reason") == "lacks_set" if lacks_set else reply
 
     until(is_settled, 60, f"{follower} has not caught up")
     return follower

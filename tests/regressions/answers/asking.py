@@ -15,10 +15,11 @@ class Certified:
     def __init__(self, proposer, slot=None, data=None):
         self.proposer, self.data = proposer, block(2000) if data is None else data
         # A host that stalls can miss a short slot, which says nothing about the case.
-        for _ in range(3 if slot is None else 1):
-            self.slot = proposer.network.next_turn(proposer) if slot is None else slot
+        net = proposer.network
+        for _ in range(3):
+            self.slot = net.next_turn(proposer) if slot is None else slot
             reply = proposer.offer(self.slot, self.data, wait="dispersed", timeout_ms=20_000)
-            if reply.error != "wrong_time":
+            if reply.error != "wrong_time" or slot is not None or net.slot() <= self.slot:
                 break
         self.root = require(reply, f"{proposer} does not publish in slot {self.slot}").root
 

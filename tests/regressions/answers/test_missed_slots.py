@@ -245,7 +245,8 @@ def test_a_node_whose_roster_lacks_a_retained_set_denies_none_of_its_blocks(netw
     node = net[1] if role == "validator" else net.add_follower(net[:2])
     replace_disk(node) if role == "validator" else node.start()
     walk(net, range(70, 130))
-    assert not denials(settled(node) if role == "follower" else node.wait_ready(), 10, root)
+    settled(node, lacks_set=trigger) if role == "follower" else node.wait_ready()
+    assert not denials(node, 10, root)
     assert "missing" not in (ending(node, 10, 2000), node.get(supplied, 13_000))
 
 

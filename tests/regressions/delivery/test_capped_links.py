@@ -14,9 +14,11 @@ from rig import background, block, happens, in_parallel, require
 pytestmark = [pytest.mark.nightly, pytest.mark.seconds(90)]
 
 
-def capped(network, count, mbps, slot_ms, proposers, upstreams=(), follower_mbps=None):
+def capped(network, count, mbps, slot_ms, proposers, upstreams=(), follower_mbps=None, guard=None):
     """Validators that take turns, and perhaps a follower, which are all ready."""
     net = on_hosts(network, count, "--slot-ms", slot_ms, schedule=list(range(proposers)))
+    for node in net[:proposers] if guard else ():
+        node.configure(guard=guard)
     if upstreams:
         net.add_follower([net[it] for it in upstreams]).flags = list(net[0].flags)
     for node in net.nodes:
@@ -207,9 +209,9 @@ def test_a_node_that_is_cut_off_in_mid_block_does_not_deny_what_it_confirmed(net
 
 @pytest.mark.bug("W42")
 def test_two_nodes_that_restart_together_deny_no_block_that_they_missed(network, trigger):
-    """Among six, most of the proposer's voters stay up."""
-    net = capped(network, 6, 20, 100, 1)
-    away = net[4 if trigger else 5 :]
+    """Only with a local guard does the proposer sign while half of its voters are down."""
+    net = capped(network, 5, 20, 100, 1, guard="local")
+    away = net[3 if trigger else 4 :]
 
     def come_back(node):
         node.start()

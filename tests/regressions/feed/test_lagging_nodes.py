@@ -42,7 +42,13 @@ def test_a_lagging_node_reports_the_slots_that_its_peers_have_deleted(
     until(lambda: any(it["type"] == "block" for it in lines), 15, "the node gets no block")
     node.stop()
     stopped_in = slots[-1]
-    until(lambda: slots[-1] > stopped_in + 150, 180, "the chain stands still")
+
+    def has_missed_enough():
+        """Told slots pass with each offer, even with one that gets no certificate."""
+        first = slots[-1] - 150
+        return first > stopped_in and (not told or sum(it > first for it in certified) > 75)
+
+    until(has_missed_enough, 180, "the chain stands still")
     node.start().wait_ready()
     owed = list(certified)
     until(lambda: has_line(lines, owed[-1]), 30, "the node lacks the last block")

@@ -83,12 +83,12 @@ def test_an_unready_upstream_does_not_slow_its_denials(network, trigger):
 @pytest.mark.bug("C89")
 def test_a_validator_that_is_a_quorum_and_its_follower_give_headers_alone(network, trigger):
     net = crowd(network, 3, *BY_CLOCK, stakes=[70, 15, 15])
+    net[0].configure(guard="local")  # No other guard signs with no voter.
     follower = follow(net, net[0])
-    net.up(nodes=net.nodes)
-    root = net[0].publish(net.next_turn(net[0]), block(2000), wait=None)
-    for node in net[1 : 3 if trigger else 2]:
+    for node in net.up(nodes=net.nodes)[1 : 3 if trigger else 2]:
         node.kill()
     time.sleep(8)
+    root = net[0].publish(net.next_turn(net[0]), block(2000), wait=None)
     for pause in (0, 8, 8, 8):
         time.sleep(pause)
         for node in (net[0], follower):
@@ -128,7 +128,7 @@ def test_with_a_roster_that_begins_at_the_new_set_it_denies_no_leavers_block(net
     follower, newer = follow(net, net[1]), net.roster.copy(net.folder / "newer.toml")
     newer.set(epoch=[four] if trigger else [*newer["epoch"], four])
     follower.start("--roster", newer.path).advance(19)
-    settled(follower)
+    settled(follower, lacks_set=trigger)
     time.sleep(5)
     require(not denials(net[1], 2, root), "its upstream denies the block")
     assert not denials(follower, 2, root)

@@ -187,11 +187,7 @@ def test_a_peers_restart_costs_a_new_disk_no_slot_in_a_large_set(network, trigge
     assert net[0].insist(11, block(), 60)
 
 
-@pytest.mark.bug("C123")
-@pytest.mark.parametrize(("count", "restarts"), [(3, False), (4, False), (2, False), (3, True)])
-def test_validators_that_crash_and_are_restored_together_sign(network, trigger, count, restarts):
-    """Where only two are restored, a third is down. The voter's last host could then be voting
-    beside that one, so the voter is promoted."""
+def crash_and_restore(network, count, directory):
     net = network(4, "--slot-ms", 1000, schedule=[0]).up()
     require(signs_soon(net[0], 20))
     time.sleep(1)
@@ -200,8 +196,24 @@ def test_validators_that_crash_and_are_restored_together_sign(network, trigger, 
     for node in net[:count]:
         node.kill()
         change_host(node)
-        copy(node) if trigger else empty(node)
+        directory(node)
     net.start(nodes=net[:count])
+    return net
+
+
+@pytest.mark.open
+@pytest.mark.bug("C495")
+@pytest.mark.seconds(85)
+def test_two_restored_validators_sign_with_no_promotion(network):
+    assert signs_soon(crash_and_restore(network, 2, copy)[0], 75)
+
+
+@pytest.mark.bug("C123")
+@pytest.mark.parametrize(("count", "restarts"), [(3, False), (4, False), (2, False), (3, True)])
+def test_validators_that_crash_and_are_restored_together_sign(network, trigger, count, restarts):
+    """Where only two are restored, a third is down. The voter's last host could then be voting
+    beside that one, so the voter is promoted."""
+    net = crash_and_restore(network, count, copy if trigger else empty)
     if count == 2:
         require(promote(net[1]), "the promotion fails")
     time.sleep(30 * restarts)

@@ -6,6 +6,7 @@ import uuid
 
 import pytest
 
+from regressions.signing.test_twins_at_two_sites import crossed_sites
 from regressions.signing.twins import (
     BY_CLOCK,
     TOLD,
@@ -13,6 +14,7 @@ from regressions.signing.twins import (
     either_guard,
     is_active,
     promote,
+    race,
     signs_soon,
     stands_by,
     start_spare,
@@ -349,15 +351,10 @@ def test_a_key_that_had_a_spare_signs_with_one_of_its_two_voters_down(network, t
     assert any(signs_soon(net[0].restart(), 35) for _ in range(2))
 
 
-@either_guard
-@pytest.mark.bug("C127")
-@pytest.mark.parametrize("count", [4, 3])
-def test_a_new_host_and_a_peer_whose_spare_has_died_both_sign(network, guard, trigger, count):
-    """Three validators are up. In the control the spare is stopped cleanly. Among four, the new
-    host's vote counts only once it is promoted: its last host could be voting beside the fourth."""
+def sign_on_a_new_host(network, guard, count, end_spare):
+    """Three validators are up. Validator 1's spare ends, and validator 0 gets another host."""
     net = begin(network(count, "--slot-ms", 1000, "--schedule", "0,1"), guard, keys=[1])
-    spare = start_spare(net[1])
-    spare.kill() if trigger else spare.stop()
+    end_spare(start_spare(net[1]))
     for node in net[3:]:
         node.kill()
     time.sleep(4)
@@ -365,11 +362,37 @@ def test_a_new_host_and_a_peer_whose_spare_has_died_both_sign(network, guard, tr
     net[0].kill()
     change_host(net[0])
     assert signs_soon(net[0].start(), 80)
+    return net
+
+
+@either_guard
+@pytest.mark.bug("C127")
+@pytest.mark.parametrize("count", [4, 3])
+def test_a_new_host_and_a_peer_whose_spare_has_died_both_sign(network, guard, trigger, count):
+    """Three validators are up. In the control the spare is stopped cleanly. Among four, the new
+    host's vote counts only once it is promoted: its last host could be voting beside the fourth."""
+    net = sign_on_a_new_host(network, guard, count, lambda it: it.kill() if trigger else it.stop())
     if count == 4:
         require(promote(net[0]), "the promotion fails")
         # It then skips the slots that the last host may have voted on.
         net.wait_for_slot(net.slot() + 7)
     assert signs_soon(net[1], 8)
+
+
+@either_guard
+@pytest.mark.open
+@pytest.mark.bug("C495")
+def test_a_new_hosts_peer_signs_with_no_promotion(network, guard):
+    net = sign_on_a_new_host(network, guard, 4, lambda it: it.kill())
+    assert signs_soon(net[1], 8)
+
+
+@pytest.mark.open
+@pytest.mark.bug("C494")
+@pytest.mark.seconds(150)
+def test_a_key_signs_between_crossed_sites_with_no_promotion(network):
+    net, spares = crossed_sites(network, "peers", 2)
+    assert race([net[0], spares[0]], 120), "neither process signs"
 
 
 @either_guard

@@ -32,6 +32,16 @@ def two_sites(network, guard):
     return net, spares
 
 
+def crossed_sites(network, guard, count):
+    """So many validators of four have a spare, and a partition parts each from its twin."""
+    net = begin(network(4, *BY_CLOCK), guard, keys=(0, 1))
+    spares = [start_spare(node) for node in net[:count]]
+    time.sleep(10)
+    net.links.partition([spares[0], net[1], net[3]], [net[0], net[2], *spares[1:]])
+    time.sleep(8)
+    return net, spares
+
+
 def part(net, spares, first_site=None):
     """Leaves the spares with validator 3. On that side the floating addresses move to them."""
     net.links.partition(first_site or net[:3], [net[3], *spares])
@@ -56,12 +66,10 @@ def test_a_voter_with_a_process_on_each_side_counts_on_one(network, guard, trigg
     """Each spare is at the other site. In the control validator 1 has none. A spare that waits
     gives no vote, so under `peers` neither host has most voters until the operator has promoted
     one host of each key."""
-    net = begin(network(4, *BY_CLOCK), guard, keys=(0, 1))
-    spares = [start_spare(node) for node in net[: 2 if trigger else 1]]
-    time.sleep(10)
-    net.links.partition([spares[0], net[1], net[3]], [net[0], net[2], *spares[1:]])
-    time.sleep(8)
+    net, spares = crossed_sites(network, guard, 2 if trigger else 1)
     signers = race([net[0], spares[0]], 120)
+    if guard == "etcd" and trigger:
+        require(signers, "neither process signs")
     print("promoted:", promote(net[0]), promote(spares[0]))
     signers |= race([net[0], spares[0]], GRANT_WAIT_S)
     if not signers:

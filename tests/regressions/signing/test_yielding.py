@@ -128,11 +128,8 @@ def test_a_host_that_yields_leaves_its_spare_no_slot_that_it_has_signed(network,
     require(not stream.finish() and not active.offer(6, block()), "the node signs with no disk")
     require(happens(lambda: "leaves its key" in active.log(), 15), "the node does not yield")
     assert not spare.insist(5, block(), 5)
-    net.advance(6)
-    reply = spare.insist(6, block(), 15)
     # The host asks etcd while it codes the block, so it may have got the slot that it tried.
-    if guard == "etcd" and "the shared guard has given slot 6" in str(reply):
-        net.advance(7)
-        reply = spare.insist(7, block(), 15)
-    assert reply
+    slot = 7 if guard == "etcd" and f"{6:020}" in net.etcd.entries(active) else 6
+    net.advance(slot)
+    assert spare.insist(slot, block(), 15)
     active.disk.mend()

@@ -19,13 +19,13 @@ def begin(net, guard="peers", keys=(0,), slot=None, proposer=None, nodes=None):
     """Starts the validators, of which those numbered in `keys` use `guard`. On a chain that tells
     its slots, a block of `proposer` or of validator 0 is then certified in `slot`."""
     if guard == "etcd":
-        etcd = Etcd(net, count=1).guard(*(net[number] for number in keys))
+        net.etcd = Etcd(net, count=1).guard(*(net[number] for number in keys))
     net.start(nodes=nodes)
     if slot is not None:
         net.advance(slot, proposer=proposer)
     net.wait_ready(nodes)
     for node in (net[number] for number in keys if guard == "etcd"):
-        until(lambda it=node: "enrolment" in etcd.entries(it), 30, f"{node} is not enrolled")
+        until(lambda it=node: "enrolment" in net.etcd.entries(it), 30, f"{node} is not enrolled")
     if slot is not None:
         (proposer or net[0]).publish(slot, block())
     return net
