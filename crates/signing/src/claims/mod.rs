@@ -43,7 +43,7 @@ use crate::Cx;
 use crate::grants::lineage::Disk;
 use crate::grants::taken;
 use crate::grants::voters::{FEW_VOTERS, Voters};
-use crate::slots::{could_sign, signable};
+use crate::slots::{could_sign, is_guessed, signable};
 
 /// A process keeps the votes of so many claims. A further one replaces the oldest.
 const MAX_CLAIMS: usize = MAX_MARKS;
@@ -137,12 +137,13 @@ impl Claims {
     }
 
     /// True if a quorum has answered, and will count once the chain has passed its gaps. A chain that tells its slots may be
-    /// waiting for this node to be ready first.
+    /// waiting for this node to be ready first. That includes telling the first slot, without which no open gap closes.
     fn lacks_only_time(&self, slot: Slot, members: &Membership) -> bool {
         let claims = || self.claims.iter().filter(|it| covers(&it.mark, slot, members));
+        let will_end = |it: &Vec<Mark>| is_guessed(members) || !it.contains(&Mark::forgotten(OPEN));
         self.is_quorum(slot, members, |peer| {
             let mut votes = claims().filter_map(|it| it.votes.get(&peer));
-            self.exempt.contains(&peer) || votes.any(|it| !it.contains(&Mark::forgotten(OPEN)))
+            self.exempt.contains(&peer) || votes.any(will_end)
         })
     }
 

@@ -121,9 +121,12 @@ impl Signer {
         members: &Membership,
         slot: Slot,
     ) -> bool {
+        // A chain may tell no slot until it has its first block. The disk stays new, since the first slot told may be late.
+        let seems_launch =
+            || is_guessed(members) && inquiry.is_over() && inquiry.is_launch(members);
         self.grants.are_held(now, slot, members)
             && !self.withholds(inquiry, members, slot)
-            && !self.may_be_second_host(members)
+            && (!self.may_be_second_host(members) || seems_launch())
     }
 
     /// True if this disk has never had its key, and its first quorum need share no peer with that of another host. One peer
