@@ -1199,6 +1199,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [S407: an old snapshot of a running node inherits its later marks](bug-S407-an-old-snapshot-inherits-marks.md)
 - [S408: a vote counts although its voter has a later set](bug-S408-a-vote-under-another-set.md)
 - [S409: a restored voter opens no gap if only one peer of three can tell it](bug-S409-one-peer-knows-of-a-restore.md)
+- [S510: a stopped node's guard volume inherits marks if the next start sees no stop](bug-S510-a-stop-that-the-directory-does-not-show.md)
 - [L73: an archive deleted the blocks whose headers it could not judge](bug-L73-an-archive-deleted-unjudged-blocks.md)
 - [L74: one start without `--keep-slots` deleted an archive](bug-L74-a-start-without-keep-slots.md)
 - [L75: a wrong clock emptied an archive, though an upstream had the right one](bug-L75-a-wrong-clock-emptied-an-archive.md)
@@ -1287,6 +1288,8 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [W490: a slot that was told late revived a deleted header](bug-W490-a-late-slot-revives-a-deleted-header.md)
 - [W510: among many, validators pass blocks that spread just before they expire](bug-W510-validators-pass-stragglers.md)
 - [W511: a host that yields lists no chunks of blocks that its spare has confirmed](bug-W511-a-yielding-host-denies-custody.md)
+- [W512: a reload in a partition takes a late epoch (open)](bug-W512-a-late-reload-in-a-partition.md)
+- [W513: a host with a quorum denies blocks that its spare has confirmed (open)](bug-W513-a-host-with-a-quorum-denies-its-spares-blocks.md)
 - [C160: a follower did not find an upstream that was back at its roster address](bug-C160-an-upstream-back-at-its-roster-address.md)
 - [C161: a follower never found an upstream whose first host stood by](bug-C161-an-upstream-that-had-failed-over.md)
 - [C162: a number in `other_followers` kept newcomers out of a public network](bug-C162-a-number-of-followers-ended-brief-visits.md)

@@ -190,7 +190,10 @@ impl Gap {
 
     /// `is_only_host` is asked whether the key's other hosts are known not to vote.
     pub fn review(&mut self, facts: Facts, is_only_host: impl FnOnce() -> bool) {
-        self.may_follow_other |= self.began_new && (facts.is_late || facts.is_other_disk_proven);
+        // Once it has the key, the key's blocks and the chain's say nothing of earlier disks.
+        self.may_follow_other |= self.began_new
+            && self.phase != Phase::WithKey
+            && (facts.is_late || facts.is_other_disk_proven);
         match self.phase {
             Phase::WithKey if !facts.has_key => {
                 (self.phase, self.may_follow_other) = (Phase::WithoutKey, true);

@@ -24,7 +24,11 @@ impl Signer {
         let State::Inquiring(inquiry) = &self.state else { return };
         let (claimant, standing) = (&self.claimant, &self.standing);
         let is_new = !self.config.has_run && claimant.lineage.disk == Disk::Empty;
-        let is_late = is_new && self.start.is_disk_stale();
+        // In a large set that alone opens a gap, and one liar can say it. So there it counts only after the chain's first slot.
+        let is_large = quorum::is_large(members.current_epoch());
+        let is_late = is_new
+            && self.start.is_disk_stale()
+            && (!is_large || self.start.is_launch() == Some(false));
         let has_no_past = matches!(claimant.lineage.disk, Disk::Empty | Disk::Copy(_));
         let released = claimant.past.released.0.first().filter(|_| has_no_past);
         // A spare that is chosen knows of its gap already, and may reach too few peers to end its inquiry soon.
@@ -42,7 +46,7 @@ impl Signer {
             // In a large set, the peers that have granted the key before are rarely among those that answer.
             is_other_disk_proven: released.is_some_and(|&it| !claimant.is_own(it))
                 || (is_new && !self.own.is_empty())
-                || (is_late && quorum::is_large(members.current_epoch())),
+                || (is_late && is_large),
             is_late,
             has_had_new_holder: !witnesses.is_empty()
                 && quorum::Weight::of(members.current_epoch(), witnesses).includes_honest(),
