@@ -1200,6 +1200,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [S408: a vote counts although its voter has a later set](bug-S408-a-vote-under-another-set.md)
 - [S409: a restored voter opens no gap if only one peer of three can tell it](bug-S409-one-peer-knows-of-a-restore.md)
 - [S510: a stopped node's guard volume inherits marks if the next start sees no stop](bug-S510-a-stop-that-the-directory-does-not-show.md)
+- [S511: a voter whose chain lags ends its gap too early (open)](bug-S511-a-voter-whose-chain-lags.md)
 - [L73: an archive deleted the blocks whose headers it could not judge](bug-L73-an-archive-deleted-unjudged-blocks.md)
 - [L74: one start without `--keep-slots` deleted an archive](bug-L74-a-start-without-keep-slots.md)
 - [L75: a wrong clock emptied an archive, though an upstream had the right one](bug-L75-a-wrong-clock-emptied-an-archive.md)
@@ -1290,6 +1291,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [W511: a host that yields lists no chunks of blocks that its spare has confirmed](bug-W511-a-yielding-host-denies-custody.md)
 - [W512: a reload in a partition takes a late epoch (open)](bug-W512-a-late-reload-in-a-partition.md)
 - [W513: a host with a quorum denies blocks that its spare has confirmed (open)](bug-W513-a-host-with-a-quorum-denies-its-spares-blocks.md)
+- [W514: a cut-off follower whose clock is ahead says *expired* (open)](bug-W514-a-cut-off-follower-goes-by-its-clock.md)
 - [C160: a follower did not find an upstream that was back at its roster address](bug-C160-an-upstream-back-at-its-roster-address.md)
 - [C161: a follower never found an upstream whose first host stood by](bug-C161-an-upstream-that-had-failed-over.md)
 - [C162: a number in `other_followers` kept newcomers out of a public network](bug-C162-a-number-of-followers-ended-brief-visits.md)
@@ -1347,6 +1349,7 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [C401: a new validator behind NAT signs nothing while one with an address is down](bug-C401-a-first-host-behind-nat-waits.md)
 - [C402: a restart before a wipe loses the told slot](bug-C402-a-restart-before-a-wipe-loses-the-slot.md)
 - [C403: a restart of all active nodes beside advertising spares stops one key (open)](bug-C403-all-active-nodes-restart-beside-spares.md)
+- [C410: two waits never end before a chain has told a slot](bug-C410-waits-before-the-first-told-slot.md)
 - [C427: one read that hung held up all others](bug-C427-a-hung-read-holds-up-the-others.md)
 - [C429: the feed of a joiner or a leaver was 10 s late](bug-C429-an-outsiders-feed-is-late.md)
 - [C442: a wiped node's feed gives no block while it refills (narrowed)](bug-C442-a-wiped-nodes-feed-waits.md)
@@ -1356,6 +1359,8 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [C462: one host could spend all of a sentry's signature checks](bug-C462-one-host-spends-a-sentrys-checks.md)
 - [C468: a second `swell guard init` lost the key's enrolment](bug-C468-a-second-guard-init-loses-the-enrolment.md)
 - [C493: a certified third root is listed late (open)](bug-C493-a-certified-third-root-is-listed-late.md)
+- [C494: a partition between crossed sites stops a key under `peers` (open)](bug-C494-crossed-sites-stop-a-key.md)
+- [C495: among four with one down, a new host's vote needs a promotion (open)](bug-C495-a-new-hosts-vote-needs-a-promotion.md)
 - [C510: a rolling restart leaves keys with spares that nobody can dial](bug-C510-a-rolling-restart-leaves-keys-out-of-reach.md)
 - [C511: a clean handover needs more than a quorum](bug-C511-a-handover-needs-more-than-a-quorum.md)
 - [C512: a clean restart waits 20 s after other keys' takeovers](bug-C512-a-restart-waits-after-others-takeovers.md)
@@ -1364,6 +1369,8 @@ Each file says how a bug showed, its cause, the fix, its test and what the fix c
 - [C515: CometBFT halts for good if every Swell disk is lost after a vote](bug-C515-every-swell-disk-is-lost-after-a-vote.md)
 - [C516: with very frequent sets, repair fills a proposer's upkeep and nodes stay unready (open)](bug-C516-records-fill-the-upkeep.md)
 - [C517: a relayed setup makes a node doubt a true past set](bug-C517-a-relayed-setup-contests-a-set.md)
+- [C518: a key's first block is taken for another disk's](bug-C518-a-first-block-is-taken-for-another-disks.md)
+- [C519: one liar opens every voter's gap at the launch of a large set](bug-C519-one-liar-opens-every-gap-at-a-launch.md)
 - [O45: a leaver that had fetched blocks could not be drained](bug-O45-a-leaver-cannot-be-drained.md)
 - [O50: the shipped container keeps both guard files on one volume](bug-O50-both-guard-files-on-one-volume.md)
 - [O51: every hot spare raises `SwellNoBlocks`](bug-O51-a-spare-raises-no-blocks.md)

@@ -32,6 +32,8 @@ pub(super) struct Probe {
     /// What the link had shown as it began.
     shown: f64,
     plateau: Plateau,
+    /// Whether one of its trains has run beside this node's blocks. A queue may then be theirs.
+    is_beside_blocks: bool,
     /// What the last train delivered and lost, if it met no queue. Once a faster train has delivered
     /// more, that loss is known to be random.
     last: Option<(f64, LossCounts)>,
@@ -89,6 +91,7 @@ impl Controller {
     /// such a train has passed with room to spare.
     pub fn on_train(&mut self, reading: Option<Reading>, span: Duration, is_fastest: bool) -> bool {
         let load = self.load();
+        let train = self.train().map_or(f64::INFINITY, |(rate, _)| rate);
         let Some(probe) = &mut self.probe else { return false };
         probe.head_start = 0.0;
         let Some(reading) = reading else {
@@ -108,7 +111,10 @@ impl Controller {
         let is_startup = matches!(self.state, State::Startup { .. });
         let mut finding = self.judge.judge(&reading);
         let is_shared = self.sharing.is_shared();
-        let is_idle = load < finding.least / 2.0;
+        // The load is not read during trains. An uplink's reading counts all that was sent, so it shows blocks beside one.
+        probe.is_beside_blocks |=
+            self.direction == Direction::Up && reading.median_rate > STARTUP_GAIN * train;
+        let is_idle = load < finding.least / 2.0 && !probe.is_beside_blocks;
         let span = is_idle.then_some(span);
         // The queues of a downlink's helpers may spare the reference paths, and would pass for a hidden overload.
         let queue = match self.direction {
