@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from regressions.signing.test_guard_volume import signs_again, with_guard_volume
+from regressions.signing.test_guard_volume import with_guard_volume
 from regressions.signing.test_inherited_marks import sign_alone_and_crash
 from rig.sandbox import run
 
@@ -14,6 +14,7 @@ from rig.sandbox import run
 def test_a_stopped_nodes_snapshot_inherits_no_mark(network, trigger, step):
     from rig import Fault
     import time
+
     net, image, guard = with_guard_volume(network)
     backup = net[0].disk.back_up()
     if trigger and step == "full disk":
@@ -39,4 +40,5 @@ def test_a_stopped_nodes_snapshot_inherits_no_mark(network, trigger, step):
     net[0].start()
     net.advance(10)
     from rig import block
+
     assert not net[0].insist(10, block(), 8)

@@ -44,7 +44,7 @@ def test_a_spare_whose_chain_lags_votes_in_no_slot_of_its_twin(network, trigger,
 
 @pytest.mark.second_signature
 def test_a_wiped_voter_whose_chain_replays(network, trigger):
-    """It has no spare. It comes back on an empty host with etcd, and its chain begins further back."""
+    """It has no spare. It comes back empty with etcd, and its chain begins further back."""
     net = begin(network(4, *TOLD), "etcd", keys=(1,), slot=4)
     net.links.cut([net[0]], [net[3]])
     net.advance(20)

@@ -5,7 +5,7 @@ import time
 import pytest
 
 from regressions.sets.test_late_epochs import denials, last_epoch
-from rig import block, happens, require, until
+from rig import block, require, until
 from rig.sandbox import run
 
 
@@ -30,7 +30,13 @@ def test_a_reload_on_the_side_without_the_block(network, trigger):
         for node in net:
             node.reload()
     time.sleep(10)
-    print("RESULT", [(last_epoch(it), it.readiness(), "too late" in it.log(), list(denials(it, blocks))) for it in net])
+    print(
+        "RESULT",
+        [
+            (last_epoch(it), it.readiness(), "too late" in it.log(), list(denials(it, blocks)))
+            for it in net
+        ],
+    )
     assert not [it for it in net if list(denials(it, blocks))]
 
 
@@ -41,6 +47,7 @@ def test_a_late_reload_at_a_follower(network, trigger, state):
     follower = net.add_follower(net[:2])
     net.up(nodes=net.nodes)
     from regressions.sets.test_late_epochs import certify_and_install
+
     blocks = certify_and_install(net, trigger)
     if state == "cut off":
         with net.links.cut([follower]):
@@ -50,5 +57,12 @@ def test_a_late_reload_at_a_follower(network, trigger, state):
     else:
         follower.reload()
     time.sleep(6)
-    print("RESULT", last_epoch(follower), follower.readiness(), "too late" in follower.log(), list(denials(follower, blocks)), [follower.verify(it[2]).error for it in blocks])
+    print(
+        "RESULT",
+        last_epoch(follower),
+        follower.readiness(),
+        "too late" in follower.log(),
+        list(denials(follower, blocks)),
+        [follower.verify(it[2]).error for it in blocks],
+    )
     assert not list(denials(follower, blocks))

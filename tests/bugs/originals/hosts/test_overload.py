@@ -24,11 +24,22 @@ def test_old_blocks(network, trigger):
     lacked = [slot for slot, it in list(blocks.items())[:22] if not slow.fetch(it[0], 0)][:2]
     for slot in lacked:
         began, said = time.time(), []
-        while time.time() - began < 35 and not (reply := slow.fetch(blocks[slot][0], 3000, slot=slot)):
+        while time.time() - began < 35 and not (
+            reply := slow.fetch(blocks[slot][0], 3000, slot=slot)
+        ):
             said.append(reply.error)
-        print("RESULT", slot, round(time.time() - began, 1), set(said), bool(reply) and reply.body == blocks[slot][1])
+        print(
+            "RESULT",
+            slot,
+            round(time.time() - began, 1),
+            set(said),
+            bool(reply) and reply.body == blocks[slot][1],
+        )
     loading.result()
-    given = lambda: [it["slot"] for it in lines if it.get("type") == "block"]
+
+    def given():
+        return [it["slot"] for it in lines if it.get("type") == "block"]
+
     print("RESULT", len(blocks), len(given()), lacked)
     assert happens(lambda: set(blocks) <= set(given()), 80), sorted(set(blocks) - set(given()))
     assert len(given()) == len(set(given()))

@@ -31,8 +31,19 @@ def test_a_host_with_a_quorum_denies_nothing_that_its_spare_confirms(network, tr
         denials = []
         for _ in range(8):
             for node in (it for it in net[1:3] if it.key in signers):
-                get, held = node.fetch(reply.root, 300, slot=5), node.call(f"/v1/blocks/{reply.root}/custody")
-                print("RESULT", node, node.is_ready(), get.status, held.status, held and held["chunks"], [it.status()["signing"]["role"] for it in spares])
+                get, held = (
+                    node.fetch(reply.root, 300, slot=5),
+                    node.call(f"/v1/blocks/{reply.root}/custody"),
+                )
+                print(
+                    "RESULT",
+                    node,
+                    node.is_ready(),
+                    get.status,
+                    held.status,
+                    held and held["chunks"],
+                    [it.status()["signing"]["role"] for it in spares],
+                )
                 if get.status == 404 or held.status == 404 or (held and not held["chunks"]):
                     denials.append(node)
             time.sleep(2)

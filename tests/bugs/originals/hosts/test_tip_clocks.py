@@ -4,8 +4,6 @@ import time
 
 import pytest
 
-from rig import block
-
 
 @pytest.mark.parametrize("steps", [(3600, 0), (-3600, 0), (3, 0), (-30, -30)], ids=str)
 @pytest.mark.parametrize("who", ["validators", "upstream", "follower"])

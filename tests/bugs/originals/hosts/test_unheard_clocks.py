@@ -4,15 +4,21 @@ import time
 
 import pytest
 
-from regressions.feed.test_outages import follow, has_line
+from regressions.feed.test_outages import follow
 from regressions.followers.archives import ARCHIVE
-from regressions.signing.twins import start_spare, take_over
+from regressions.signing.twins import start_spare
 from regressions.steps import by_clock
-from rig import Fault, block, happens, until
+from rig import Fault, block
 
 
 def short(lines):
-    return [(it.get("type"), it.get("slot"), it.get("first"), it.get("last"), it.get("late")) if isinstance(it, dict) and it.get("type") == "block" else it for it in lines if "idle" not in str(it)]
+    return [
+        (it.get("type"), it.get("slot"), it.get("first"), it.get("last"), it.get("late"))
+        if isinstance(it, dict) and it.get("type") == "block"
+        else it
+        for it in lines
+        if "idle" not in str(it)
+    ]
 
 
 @pytest.mark.parametrize("who", ["follower", "archive", "spare"])
@@ -36,7 +42,12 @@ def test_a_wrong_clock_while_unheard(network, trigger, who):
         during = publish()
         node.clock.skew(3600 if trigger else 0)
         time.sleep(6)
-        print("RESULT get", node.fetch(slots[first], 300, slot=first).error, node.fetch(slots[during], 300, slot=during).error, node.slot_blocks(during).error)
+        print(
+            "RESULT get",
+            node.fetch(slots[first], 300, slot=first).error,
+            node.fetch(slots[during], 300, slot=during).error,
+            node.slot_blocks(during).error,
+        )
         node.clock.skew(0)
         time.sleep(2)
     if who == "spare":
@@ -80,6 +91,11 @@ def test_a_leap_and_the_last_release(network, trigger, release):
     net[1].stop()
     net[1].start(build=release)
     time.sleep(3)
-    print("RESULT", net[1].status()["slot"], net[1].readiness(), net[1].log()[-700:].replace("\n", " | "))
+    print(
+        "RESULT",
+        net[1].status()["slot"],
+        net[1].readiness(),
+        net[1].log()[-700:].replace("\n", " | "),
+    )
     net[1].advance(far)
     net[1].wait_ready()
