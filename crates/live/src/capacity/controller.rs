@@ -104,6 +104,8 @@ pub(super) struct Controller {
     confidence: Confidence,
     /// Whether a guess is still the first, which rests on nothing.
     is_bare: bool,
+    /// Whether a live block has flowed. Until then, only trains for peers run beside this node's own.
+    has_met_block: bool,
     /// The highest rate that the roster, an earlier process or a measurement has given.
     best: f64,
     /// The operator's limit.
@@ -235,6 +237,7 @@ impl Controller {
             rate: remembered.unwrap_or(tuning.first_guess_mbps * BYTES_PER_MBIT),
             confidence: remembered.map_or(Confidence::Guess, |_| Confidence::Remembered),
             is_bare: true,
+            has_met_block: false,
             best: remembered.unwrap_or(0.0),
             ceiling: ceiling.unwrap_or(f64::INFINITY),
             judge: Judge::new(direction),
@@ -273,6 +276,7 @@ impl Controller {
     /// shorter than a train overloads no link for long.
     pub fn on_block(&mut self, bytes: u64, is_local: bool) {
         self.is_local = is_local;
+        self.has_met_block |= bytes > 0;
         if self.is_bare && bytes as f64 > self.rate * self.tuning.train_ms / 1e3 {
             let gain = if is_local { LOCAL_GAIN } else { 1.0 };
             self.assume(gain * self.rate.min(bytes as f64 / COLD_BLOCK_S));

@@ -32,7 +32,7 @@ pub(super) struct Probe {
     /// What the link had shown as it began.
     shown: f64,
     plateau: Plateau,
-    /// Whether one of its trains has run beside this node's blocks. A queue may then be theirs.
+    /// Whether it has tested a guess beside this node's blocks. A queue may then be theirs.
     is_beside_blocks: bool,
     /// What the last train delivered and lost, if it met no queue. Once a faster train has delivered
     /// more, that loss is known to be random.
@@ -111,9 +111,11 @@ impl Controller {
         let is_startup = matches!(self.state, State::Startup { .. });
         let mut finding = self.judge.judge(&reading);
         let is_shared = self.sharing.is_shared();
-        // The load is not read during trains. An uplink's reading counts all that was sent, so it shows blocks beside one.
-        probe.is_beside_blocks |=
-            self.direction == Direction::Up && reading.median_rate > STARTUP_GAIN * train;
+        // A node that starts among blocks has read no load yet. An uplink's reading counts all that was sent, so it shows them.
+        probe.is_beside_blocks |= self.direction == Direction::Up
+            && self.confidence == Confidence::Guess
+            && self.has_met_block
+            && reading.median_rate > STARTUP_GAIN * train;
         let is_idle = load < finding.least / 2.0 && !probe.is_beside_blocks;
         let span = is_idle.then_some(span);
         // The queues of a downlink's helpers may spare the reference paths, and would pass for a hidden overload.
