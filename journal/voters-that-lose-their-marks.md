@@ -70,3 +70,17 @@ In each row, the process that is about to sign sees the same in two runs. It mus
 | A is its set's only validator | it has a twin | none without a shared guard. The released manual lets it run with `peers`, and forbids the spare |
 | three of four upgrade from format 4, and saw a block a slot ago; or all four do | they are spares that were active then, or once | giving up the slot at every such upgrade, which halts a chain with no timeout. Waiting for every validator at each one was built, and broke the upgrade with one down (C104). Only a disk with no recent block waits now |
 | a new set begins, and its leavers are gone | a cut-off host had won its first slots among the old voters, before they had the set | asking the old voters too, which stops keys when leavers leave on time. A set that names its last slot closes it |
+
+## The cost in time
+
+These compare `2fc3de4f` with `b838f5d6`, so they cover all fixes between the two, and not the gaps alone. Each build ran three times, in turn, on a machine that ran nothing else.
+
+| ms | `2fc3de4f` | `b838f5d6` |
+|---|---|---|
+| 2 kB among 4, HTTP, p50 | 9.5, 11.0, 11.0 | 9.8, 11.0, 12.4 |
+| the same, p99 | 23, 24, 27 | 29, 26, 31 |
+| 2 kB among 4, CLI | 16.1, 16.8, 22.0 | 16.1, 16.7, 22.5 |
+| 2 kB among 16 | 9.1, 7.5, 14.5 | 10.4, 10.5, 11.1 |
+| 4 MB | 106, 71, 108 | 73, 133, 77 |
+
+The host's CPU time rose by 6%.
